@@ -1,8 +1,15 @@
 package dev.abreast.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.acceptance.Shell.Program;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Job;
+import dev.abreast.model.JobStep;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -11,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The follower loses no edge in silence, and harms nothing of the user's own. */
 class FollowEdgesTest extends WithDatabase {
@@ -28,6 +37,8 @@ class FollowEdgesTest extends WithDatabase {
       INSERT INTO visits VALUES (8, 2)\
       """;
   private static final String ALL = "[[7, DEPOT, 1], [8, VISITS, 2]]";
+
+  private static final String IS_WHOLE = "MATCH (b:AbreastFollower) RETURN b.lsn >= 0";
 
   private static final String SHARE_LABELS =
       "MATCH (b:AbreastFollower) CREATE (:AbreastFollower {id: 'old', lsn: 1, mapping: b.mapping, edited: false, facts: []})";
@@ -211,8 +222,10 @@ class FollowEdgesTest extends WithDatabase {
       interruptAfterClaim();
       expectStop(follow("--mapping", depotsAs("Own")), "already has vertices labelled Own");
       interruptAfterClaim("--in-steps", "--mapping", depotsAs("Mistake"));
-      // What a copy by an earlier release leaves, which kept no count.
-      write("MATCH (b:AbreastFollower) REMOVE b.rows CREATE (:Mistake {id: 1})");
+      // As a step of that copy.
+      Job job = job().orElseThrow();
+      Commit step = Commit.of(new Change.Put(new VertexId("Mistake", 1), Update.NONE));
+      client.commit(step.withJobSteps(List.of(new JobStep.Check(job.name(), job.token())))).join();
     }
     Program follower = follow("--mapping", depotsAs("Depot")).awaitOutput("Following");
     awaitRows(follower, "MATCH (v:Depot|Mistake|Own) RETURN v.id ORDER BY v.id", "[[1], [2], [9]]");
@@ -356,15 +369,15 @@ class FollowEdgesTest extends WithDatabase {
     expectStop(follow(), "an earlier run stopped");
 
     // This is all that is left if the other's vertex went under release 0.3.0.
-    followFleet().process().destroyForcibly().waitFor();
-    write("MATCH (b:AbreastFollower), (t:trucks {id: 7}) SET t.km = 99 REMOVE b.proof");
+    endAsAnEarlierRelease(followFleet(), "proof");
+    write("MATCH (t:trucks {id: 7}) SET t.km = 99");
     expectStop(follow(), "the graph lacks rows of public.trucks or has other values");
   }
 
   @Test
   void rowsThatASharerMayHaveLeftStopItUntilTheyAreGone() throws Exception {
-    followFleet().process().destroyForcibly().waitFor();
-    write("MATCH (b:AbreastFollower) REMOVE b.proof CREATE (:depots {id: 404})");
+    endAsAnEarlierRelease(followFleet(), "proof");
+    write("CREATE (:depots {id: 404})");
     database.execute("INSERT INTO depots (id) VALUES (405)");
     expectStop(follow(), "vertices labelled depots that PostgreSQL lacks");
 
@@ -374,11 +387,12 @@ class FollowEdgesTest extends WithDatabase {
 
   @Test
   void aCopyOfAnEarlierReleaseIsComparedOnce() throws Exception {
-    followFleet().process().destroyForcibly().waitFor();
-    write("MATCH (b:AbreastFollower) REMOVE b.rows CREATE (:depots {id: 404})");
-    expectStop(follow(), "vertices labelled depots that PostgreSQL lacks");
+    endAsAnEarlierRelease(followFleet(), "rows");
+    write("CREATE (:depots {id: 404})");
+    Program stopped = follow();
+    expectStop(stopped, "vertices labelled depots that PostgreSQL lacks");
 
-    write("MATCH (b:AbreastFollower) SET b.own_vertices = true");
+    commitAsAdvised(stopped);
     follow().awaitOutput("Following").process().destroyForcibly().waitFor();
     Program follower = follow().awaitOutput("Following");
     assertThat(follower.err()).doesNotContain("Comparing");
@@ -389,8 +403,8 @@ class FollowEdgesTest extends WithDatabase {
 
   @Test
   void aTruncateBeforeTheFirstComparisonWaitsForTheUsersWord() throws Exception {
-    followFleet().process().destroyForcibly().waitFor();
-    write("MATCH (b:AbreastFollower) REMOVE b.rows SET b.own_vertices = true");
+    endAsAnEarlierRelease(followFleet(), "rows");
+    write("MATCH (b:AbreastFollower) SET b.own_vertices = true");
     write("CREATE (:depots {id: 404})");
     database.execute("TRUNCATE visits");
     Program follower = follow();
@@ -485,21 +499,7 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
-  void aCopyInStepsThatStartsAgainKeepsWhatCameBeforeItsFirstStep() throws Exception {
-    database.execute(FLEET);
-    try (Connection open = database.connect();
-        Statement statement = open.createStatement()) {
-      statement.execute("BEGIN; SELECT pg_current_xact_id()");
-      interruptAfterClaim("--in-steps");
-      write("CREATE (:depots {id: 9})");
-      interruptAfterClaim("--in-steps");
-    }
-    follow("--in-steps").awaitOutput("Following");
-    assertThat(rows("MATCH (d:depots) RETURN d.id ORDER BY d.id")).hasToString("[[1], [2], [9]]");
-  }
-
-  @Test
-  void aCopyInStepsThatStartsAgainDeletesOnlyWhatItHadWritten() throws Exception {
+  void noClientWritesAmongTheRowsOfAnInterruptedCopyInSteps() throws Exception {
     // The last row stops the copy, after some steps.
     database.execute(
         """
@@ -509,61 +509,97 @@ class FollowEdgesTest extends WithDatabase {
         """);
     expectStop(follow("--in-steps"), "a value takes over");
     expectStop(follow("--in-steps"), "a value takes over");
-    write("CREATE (:scans {id: -1})");
-    database.execute("DELETE FROM scans WHERE id <> 5");
-    expectStop(follow("--in-steps"), "1 more vertices labelled scans");
-    expectStop(follow(), "1 more vertices labelled scans");
-    assertThat(rows("MATCH (s:scans {id: -1}) RETURN s.id")).hasSize(1);
-
-    write("MATCH (s:scans {id: -1}) DELETE s");
-    awaitRows(
-        follow("--in-steps").awaitOutput("Following"), "MATCH (s:scans) RETURN s.id", "[[5]]");
-  }
-
-  @Test
-  void aCopyInStepsThatStartsAgainPassesOverASecondLabel() throws Exception {
-    // The last row stops the copy, after some steps. Long ids make several pages of deletes.
-    database.execute(
-        """
-        CREATE TABLE scans (id text PRIMARY KEY, note text);
-        INSERT INTO scans SELECT g || repeat('x', 100) FROM generate_series(1, 80000) g;
-        INSERT INTO scans VALUES ('last', repeat('x', 17000000))\
-        """);
-    expectStop(follow("--in-steps"), "a value takes over");
-    write("CREATE (:Own:scans {id: '0'})");
-    database.execute("TRUNCATE scans; INSERT INTO scans VALUES ('5')");
-    Program follower =
-        shell.start(
-            "env",
-            "ABREAST_JAVA_OPTS=-Xmx128m",
-            Shell.LAUNCHER,
-            "follow",
-            database.url,
-            url,
-            "--in-steps");
-    awaitRows(
-        follower.awaitOutput("Following"),
-        "MATCH (s:scans) RETURN s.id ORDER BY s.id",
-        "[[0], [5]]");
-  }
-
-  /** A count for each page of a fixed size would take time with the square of the table. */
-  @Test
-  void aCopyInStepsThatStartsAgainCountsALabelOnceIfItsIdsFitInMemory() throws Exception {
-    database.execute(
-        """
-        CREATE TABLE scans (id int PRIMARY KEY, note text);
-        INSERT INTO scans SELECT generate_series(1, 160000);
-        INSERT INTO scans VALUES (0, repeat('x', 17000000))\
-        """);
-    expectStop(follow("--in-steps"), "a value takes over");
-    assertThat(rows("MATCH (s:scans) RETURN count(s) > 100000")).hasToString("[[true]]");
-    database.execute("TRUNCATE scans");
-    try (var link = new HoldingLink(port, _ -> false)) {
-      shell.abreast("follow", database.url, link.url(), "--in-steps").awaitOutput("Following");
-      assertThat(link.timesSent("`scans`) WHERE labels(a)[0] = $own RETURN count(*)")).isEqualTo(1);
+    for (String statement :
+        List.of(
+            "CREATE (:scans {id: -1})",
+            "CREATE (:Own:scans {id: -1})",
+            "MATCH (s:scans {id: 1}) DELETE s",
+            "MATCH (s:scans {id: 1}) CREATE (s)-[:OWN]->(:Own {id: 1})")) {
+      assertThatThrownBy(() -> write(statement)).hasMessageContaining("--abandon follow-abreast");
     }
-    assertThat(rows("MATCH (s:scans) RETURN count(s)")).hasToString("[[0]]");
+    write("CREATE (:Own {id: 9})");
+    assertThat(rows(IS_WHOLE)).hasToString("[[false]]");
+
+    database.execute("DELETE FROM scans WHERE id <> 5");
+    awaitRows(
+        follow("--in-steps").awaitOutput("Following"),
+        "MATCH (s) WHERE s:scans OR s:Own RETURN s.id ORDER BY s.id",
+        "[[5], [9]]");
+    assertThat(rows(IS_WHOLE)).hasToString("[[true]]");
+    write("CREATE (:scans {id: -1})");
+  }
+
+  @Test
+  void aCopyInStepsThatIsNoLongerReservedIsReplacedOnlyOnRequest() throws Exception {
+    database.execute(FLEET);
+    try (Connection open = database.connect();
+        Statement statement = open.createStatement()) {
+      statement.execute("BEGIN; SELECT pg_current_xact_id()");
+      interruptAfterClaim("--in-steps");
+      shell.abreast("jobs", url, "--abandon", "follow-abreast").result();
+      write("CREATE (:depots {id: 9}), (:Own:depots {id: 0})");
+ expectStop(follow("--in-steps", "--name", "other"), "already has vertices labelled depots");
+
+      Program follower = follow("--in-steps", "--recopy");
+      Shell.await(() -> job().isPresent());
+      endAsAnEarlierRelease(follower);
+    }
+    expectStop(follow("--in-steps"), "already has vertices labelled depots");
+    follow("--in-steps", "--recopy").awaitOutput("Following"); assertThat(rows("MATCH (d:depots) RETURN d.id ORDER BY d.id")).hasToString("[[0], [1], [2]]");
+  }
+
+  @Test
+  void anEarlierReleasesBookmarkIsAdoptedOnceAndAClearedGraphIsNotFollowed() throws Exception {
+    endAsAnEarlierRelease(followFleet());
+    String lsn = rows("MATCH (b:AbreastFollower) RETURN b.lsn").getFirst().getFirst().toString();
+    database.execute("UPDATE trucks SET depot_id = 2 WHERE id = 7");
+    Program follower = follow();
+    awaitRows(follower, EDGES, "[[7, DEPOT, 2], [8, VISITS, 2]]");
+    assertThat(follower.err()).doesNotContain("Copied", "Comparing");
+    assertThat(rows(IS_WHOLE)).hasToString("[[true]]");
+    assertThat(rows("MATCH (b:AbreastFollower {lsn: %s}) RETURN b".formatted(lsn)))
+        .as("what the earlier release guards on")
+        .isEmpty();
+
+    write("MATCH (v) DETACH DELETE v");
+    database.execute("INSERT INTO depots VALUES (3)");
+    expectStop(follower, "belongs to another graph");
+    assertThat(rows("MATCH (v) RETURN v")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyWithoutNullMarksKeepsTheUsersOnlyEdge(boolean isInBacklog) throws Exception {
+    endAsAnEarlierRelease(followEdgesOnly());
+    write(
+        "MATCH (t:trucks {id: 8}), (d:depots {id: 1}) REMOVE t._null_depot_id CREATE (t)-[:DEPOT]->(d)");
+    String update = "UPDATE trucks SET km = 5";
+    if (isInBacklog) {
+      database.execute(update);
+    }
+    Program follower = follow().awaitOutput("Following");
+    database.execute(update);
+    expectStop(follower, "though its foreign key was NULL");
+    assertThat(rows(EDGES)).hasToString("[[7, DEPOT, 1], [8, DEPOT, 1]]");
+  }
+
+  @Test
+  void anAdoptedCopyWithItsNullMarksFollowsAKeyThatBecameNull() throws Exception {
+    endAsAnEarlierRelease(followEdgesOnly());
+    database.execute("UPDATE trucks SET depot_id = nullif(id - 7, 0)");
+    awaitRows(follow(), EDGES, "[[8, DEPOT, 1]]");
+  }
+
+  private Program followEdgesOnly() throws Exception {
+    database.execute(FLEET);
+    Path mapping =
+        Files.writeString(
+            shell.folder.resolve("edges.json"),
+            """
+            {"tables": {"public.depots": {"label": "depots"},
+              "public.trucks": {"label": "trucks", "properties": {"km": "km"}, "edges": {"depot_id": "DEPOT"}}}}\
+            """);
+    return follow("--mapping", mapping).awaitOutput("Following");
   }
 
   @Test
@@ -584,10 +620,9 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   private void interruptAfterClaim(Object... options) throws Exception {
-    String place = "MATCH (b:AbreastFollower) RETURN b.lsn";
-    var before = rows(place);
+    var before = job();
     Program follower = follow(options);
-    Shell.await(() -> !rows(place).equals(before) || !follower.process().isAlive());
+    Shell.await(() -> !job().equals(before) || !follower.process().isAlive());
     follower.process().destroyForcibly().waitFor();
   }
 

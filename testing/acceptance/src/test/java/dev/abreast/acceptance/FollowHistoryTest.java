@@ -3,8 +3,6 @@ package dev.abreast.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.acceptance.Shell.Program;
-import dev.abreast.client.CommitBuilder;
-import dev.abreast.model.VertexId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,13 +51,9 @@ class FollowHistoryTest extends WithDatabase {
   void aBookmarkWithNoProofIsFollowedOn() throws Exception {
     followTo("[[0]]");
     add(1, 5);
-    followTo("[[5]]");
-    client
-        .commit(
-            new CommitBuilder()
-                .put(new VertexId("AbreastFollower", "abreast"), b -> b.remove("proof"))
-                .build())
-        .join();
+    Program follower = follow();
+    awaitRows(follower, ORDERS, "[[5]]");
+    endAsAnEarlierRelease(follower, "proof");
     add(6, 6);
     followTo("[[6]]");
   }
@@ -83,7 +77,7 @@ class FollowHistoryTest extends WithDatabase {
     add(100, 5000);
     database.execute("ALTER TABLE orders RENAME id TO number");
     expectStop(follow(), "has been dropped or changed");
-    assertThat(rows("MATCH (b:AbreastFollower) RETURN b.stop")).hasToString("[[null]]");
+    assertThat(job().orElseThrow().state()).doesNotContainKey("stop");
   }
 
   private void add(int first, int last) throws Exception {

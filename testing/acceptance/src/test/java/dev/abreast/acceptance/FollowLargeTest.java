@@ -41,7 +41,7 @@ class FollowLargeTest extends WithDatabase {
         CREATE TABLE early PARTITION OF docs FOR VALUES FROM (0) TO (1)\
         """);
     Program follower = follow("--timeout=180").awaitOutput("Following");
-    // The bookmark grows with its first transaction.
+    
     database.execute("INSERT INTO docs VALUES (0)");
     awaitRows(follower, DOCS, "[[1]]");
     follower.process().destroyForcibly().waitFor();
@@ -63,13 +63,13 @@ class FollowLargeTest extends WithDatabase {
     Program follower = follow("--timeout=180").awaitOutput("Following");
     database.execute("INSERT INTO docs SELECT generate_series(1, 100)");
     awaitRows(follower, DOCS, "[[100]]");
-    endAsAnEarlierRelease(follower);
+    endAsAnEarlierRelease(follower, "rows");
     FullGraphTest.fill(port);
 
     database.execute("DELETE FROM docs WHERE id > 1");
     follower = follow();
     awaitRows(follower, DOCS, "[[1]]");
-    assertThat(rows("MATCH (b:AbreastFollower) RETURN b.rows[1]")).hasToString("[[1]]");
+    assertThat(job().orElseThrow().state().get("rows")).endsWith(",1]");
   }
 
   @Test
@@ -79,14 +79,14 @@ class FollowLargeTest extends WithDatabase {
     Program follower = follow("--timeout=180").awaitOutput("Following");
     database.execute("INSERT INTO docs SELECT generate_series(1, 100)");
     awaitRows(follower, DOCS, "[[100]]");
-    endAsAnEarlierRelease(follower);
+    endAsAnEarlierRelease(follower, "rows");
     FullGraphTest.fill(port);
 
     follower = follow().awaitOutput("Following");
     assertThat(follower.process().waitFor(2, TimeUnit.SECONDS)).as(follower.err()).isFalse();
     database.execute("DELETE FROM docs WHERE id > 1");
     awaitRows(follower, DOCS, "[[1]]");
-    assertThat(rows("MATCH (b:AbreastFollower) RETURN b.rows[1]")).hasToString("[[1]]");
+    assertThat(job().orElseThrow().state().get("rows")).endsWith(",1]");
   }
 
   @Test
@@ -115,12 +115,12 @@ class FollowLargeTest extends WithDatabase {
         CREATE TABLE docs (id int PRIMARY KEY, minutes int[]);
         INSERT INTO docs SELECT generate_series(1, 1400), array_fill(0, '{1440}')\
         """);
-    endAsAnEarlierRelease(follow().awaitOutput("Following"));
+    endAsAnEarlierRelease(follow().awaitOutput("Following"), "rows");
     database.execute("DELETE FROM docs WHERE id = 1");
     Program follower = follow();
     awaitRows(follower, DOCS, "[[1399]]");
 
-    endAsAnEarlierRelease(follower);
+    endAsAnEarlierRelease(follower, "rows");
     write("MATCH (d:docs {id: 1400}) SET d.minutes = [1]");
     expectStop(follow(), "has other values");
   }
@@ -133,19 +133,14 @@ class FollowLargeTest extends WithDatabase {
       table.append(", c%d int DEFAULT %d".formatted(i, i));
     }
     database.execute(table + "); INSERT INTO docs (id) VALUES (1), (2)");
-    endAsAnEarlierRelease(follow().awaitOutput("Following"));
+    endAsAnEarlierRelease(follow().awaitOutput("Following"), "rows");
     database.execute("DELETE FROM docs WHERE id = 1");
     Program follower = follow();
     awaitRows(follower, DOCS, "[[1]]");
 
-    endAsAnEarlierRelease(follower);
+    endAsAnEarlierRelease(follower, "rows");
     write("MATCH (d:docs) SET d.c1100 = 0");
     expectStop(follow(), "has other values");
-  }
-
-  private void endAsAnEarlierRelease(Program follower) throws Exception {
-    follower.process().destroyForcibly().waitFor();
-    write("MATCH (b:AbreastFollower) REMOVE b.rows");
   }
 
   @Test

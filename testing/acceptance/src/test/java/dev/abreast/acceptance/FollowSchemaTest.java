@@ -82,7 +82,7 @@ class FollowSchemaTest extends WithDatabase {
     Shell.await(() -> database.value("SELECT active FROM pg_replication_slots").equals("f"));
     database.execute("SELECT pg_drop_replication_slot('abreast'); DROP TABLE trucks");
     expectStop(follow(), "the table public.trucks");
-    assertThat(rows("MATCH (b:AbreastFollower) RETURN b.stop").toString()).isEqualTo("[[null]]");
+    assertThat(job().orElseThrow().state()).doesNotContainKey("stop");
   }
 
   @Test

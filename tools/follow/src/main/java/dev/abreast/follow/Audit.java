@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import dev.abreast.follow.CatalogWatch.Doubts;
+import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.VertexId;
 import java.nio.ByteBuffer;
@@ -45,6 +46,7 @@ final class Audit implements RowChanges {
   private final Decoder decoder;
   private final GraphReader graph;
   private final Map<String, Table> tables;
+  private final List<Table> unmarked;
   private final Doubts doubts;
   private final List<CatalogAssumption> facts;
   private final Snapshot checked;
@@ -68,6 +70,7 @@ final class Audit implements RowChanges {
   /**
    * @param connection for this alone
    * @param decoder at the graph's place
+   * @param unmarked the tables for {@link #markNulls}
    */
   Audit(
       Connection connection,
@@ -75,8 +78,10 @@ final class Audit implements RowChanges {
       CatalogWatch watch,
       Decoder decoder,
       GraphReader graph,
-      Map<String, Table> tables)
+      Map<String, Table> tables,
+      List<Table> unmarked)
       throws SQLException {
+    this.unmarked = unmarked;
     this.connection = connection;
     this.slot = slot;
     this.watch = watch;
@@ -88,7 +93,10 @@ final class Audit implements RowChanges {
     checked = watch.lastSnapshot();
     doubts.added().keySet().forEach(oid -> counts.put(oid, 0L));
     for (Table table : tables.values()) {
-      if (doubts.isOfAllRows() || isRewritten(table) || !doubtedPlaces(table).isEmpty()) {
+      if (doubts.isOfAllRows()
+          || isRewritten(table)
+          || !doubtedPlaces(table).isEmpty()
+          || unmarked.contains(table)) {
         streamed.put(table, new StreamedRows(table));
       }
     }
@@ -169,6 +177,13 @@ final class Audit implements RowChanges {
         .filter(entry -> entry.getValue().isTruncated() && graph.count(entry.getKey()) > 0)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** After the audit: gives the {@link NullMarks} that the graph lacks, a page at a time. */
+  void markNulls(Consumer<List<Change>> out) throws SQLException {
+    for (Table table : unmarked) {
+      new NullMarks(table, graph, out).write(connection, requireNonNull(streamed.get(table)));
+    }
   }
 
   /** After an audit of all rows: the {@link RowCounts}. */

@@ -1,19 +1,19 @@
 package dev.abreast.follow;
 
-import dev.abreast.model.Change;
-import dev.abreast.model.Guard;
-import dev.abreast.model.Update;
-import dev.abreast.model.VertexId;
-import java.util.HashMap;
+import dev.abreast.model.Job;
+import dev.abreast.model.JobStep;
+import dev.abreast.protocol.JobJson;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The vertex in which the graph says how far it has followed.
+ * How far the graph has followed, as the follower's {@link Job} keeps it. The job's position is the
+ * place's, and its state has the rest. While no copy is whole, the job reserves the labels.
  *
- * @param place its position is below 0 while no copy is whole, and then differs for each attempt
+ * @param token differs for each attempt at a copy
+ * @param place its position is below 0 while no copy is whole
  * @param isEdited whether the user gave the mapping
  * @param facts the lines of the {@link CatalogAssumption}s that the copy relies on
  * @param unreached the lines of those that are {@link Unreached}
@@ -22,13 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param wholeLsn the position that the next revision must reach, since those before are in doubt
  * @param stop why only a new copy can go on, or null
  * @param rows the {@link RowCounts}, or none if a release before 0.9.1 has moved the bookmark. That
- *     may also have left another follower's rows, cut values or older stand-ins for infinity. While
- *     no copy is whole, it has the {@link Leftovers} of each label
+ *     may also have left another follower's rows, cut values or older stand-ins for infinity.
  * @param hasUsersVertices whether the user has said that vertices without a row are their own
  * @param mayTruncate the tables, by their places in the order, of which the user has said that a
  *     truncate may remove all that the graph has at this position
+ * @param mayLackNullMarks whether a release before 0.9.2 may have made the copy, and {@link
+ *     NullMarks} has yet to look
  */
 record Bookmark(
+    String token,
     Place place,
     Mapping mapping,
     boolean isEdited,
@@ -40,20 +42,54 @@ record Bookmark(
     @Nullable String stop,
     List<Long> rows,
     boolean hasUsersVertices,
-    List<Long> mayTruncate) {
-  static final String LABEL = "AbreastFollower";
+    List<Long> mayTruncate,
+    boolean mayLackNullMarks) {
+  static final String JOB_PREFIX = "follow-";
+  static final String UNMARKED = "unmarked";
   static final String USERS_VERTICES = "own_vertices";
   static final String MAY_TRUNCATE = "may_truncate";
 
-  static Bookmark of(Map<?, ?> properties) {
-    if (properties.get("lsn") instanceof Long lsn
-        && properties.get("mapping") instanceof String mapping
+  /** The same for a copy that has yet to be followed. */
+  Bookmark(
+      String token,
+      Place place,
+      Mapping mapping,
+      boolean isEdited,
+      List<String> facts,
+      List<String> labels,
+      List<String> departures,
+      List<Long> rows) {
+    this(
+        token,
+        place,
+        mapping,
+        isEdited,
+        facts,
+        List.of(),
+        labels,
+        departures,
+        0,
+        null,
+        rows,
+        false,
+        List.of(),
+        false);
+  }
+
+  static Bookmark of(Job job) {
+    return of(job.token(), job.position(), JobJson.valuesOf(job));
+  }
+
+  /** The entries of the state have the names that the properties of a {@link StatusVertex} had. */
+  static Bookmark of(String token, long lsn, Map<?, ?> properties) {
+    if (properties.get("mapping") instanceof String mapping
         && properties.get("edited") instanceof Boolean isEdited
         && properties.get("facts") instanceof List<?> facts) {
       Mapping parsed = Mapping.parse(mapping);
       List<String> labels =
           properties.get("labels") instanceof List<?> kept ? texts(kept) : parsed.labels();
       return new Bookmark(
+          token,
           Place.of(lsn, properties.get("proof")),
           parsed,
           isEdited,
@@ -65,10 +101,13 @@ record Bookmark(
           properties.get("stop") instanceof String stop ? stop : null,
           numbersAt(lsn, properties.get("rows")),
           properties.get(USERS_VERTICES) instanceof Boolean hasOwn && hasOwn,
-          numbersAt(lsn, properties.get(MAY_TRUNCATE)));
+          numbersAt(lsn, properties.get(MAY_TRUNCATE)),
+          properties.containsKey(UNMARKED));
     }
     throw new CannotFollow(
-        "the follower's " + LABEL + " vertex has been changed; delete it, and run with --recopy");
+        "a follower's record has been changed; delete its "
+            + StatusVertex.LABEL
+            + " vertex, and run with --recopy");
   }
 
   /** The property begins with the position for which its other numbers hold. */
@@ -95,76 +134,75 @@ record Bookmark(
     return place.lsn() >= 0;
   }
 
-  /** The counts of an unfinished copy by label, unless its release kept none. */
-  Map<String, Long> leftovers() {
-    Map<String, Long> counts = new HashMap<>();
-    if (!hasCopy() && rows.size() == labels.size()) {
-      labels.forEach(label -> counts.put(label, rows.get(counts.size())));
-    }
-    return counts;
+  static String jobOf(String name) {
+    return JOB_PREFIX + name;
   }
 
-  /** Holds while no further step of its copy has applied. */
-  Guard hasSameLeftovers(String name) {
-    return new Guard.Exists(
-        new VertexId(LABEL, name),
-        leftovers().isEmpty() ? Map.of() : Map.of("rows", numbersProperty(place, rows)));
+  /** Holds while the job is at {@code place} in this attempt's copy. */
+  JobStep isAt(String name, Place at) {
+    return new JobStep.Check(jobOf(name), token, at.lsn());
   }
 
-  /** Holds while the bookmark is at {@code place}, or for null while there is none. */
-  static Guard isAt(String name, @Nullable Place place) {
-    VertexId vertex = new VertexId(LABEL, name);
-    return place == null
-        ? new Guard.Absent(vertex)
-        : new Guard.Exists(vertex, Map.of("lsn", place.lsn()));
+  /** Moves the job, and sets these entries of its state. */
+  static JobStep move(String name, Place place, Map<String, ? extends @Nullable Object> news) {
+    Map<String, @Nullable Object> entries = place.properties();
+    entries.putAll(news);
+    return new JobStep.Edit(jobOf(name), null, place.lsn(), JobJson.stateOf(entries));
   }
 
-  static Change moveTo(String name, Place place) {
-    return set(name, place.properties());
+  static JobStep set(String name, String entry, Object value) {
+    return new JobStep.Edit(jobOf(name), null, null, JobJson.stateOf(Map.of(entry, value)));
   }
 
-  static Change set(String name, Map<String, @Nullable Object> properties) {
-    return new Change.Put(new VertexId(LABEL, name), Update.setting(new HashMap<>(properties)));
+  static JobStep stop(String name, CannotFollow stop) {
+    return set(name, "stop", String.valueOf(stop.getMessage()));
   }
 
-  static Change stop(String name, CannotFollow stop) {
-    String cause = String.valueOf(stop.getMessage());
-    return new Change.Put(
-        new VertexId(LABEL, name), new Update(Map.of("stop", cause), Map.of(), false, true));
+  static Map<String, Object> relyOn(List<String> facts) {
+    return Map.of("facts", facts);
   }
 
-  static Change.Put relyOn(String name, List<String> facts) {
-    return new Change.Put(new VertexId(LABEL, name), Update.setting(Map.of("facts", facts)));
+  static Map<String, Object> expect(List<String> unreached) {
+    return Map.of("unreached", unreached);
   }
 
-  static Change.Put expect(String name, List<String> unreached) {
-    return new Change.Put(
-        new VertexId(LABEL, name), Update.setting(Map.of("unreached", unreached)));
+  static Map<String, Object> accountFor(List<String> departures) {
+    return Map.of("departures", departures);
   }
 
-  static Change accountFor(String name, List<String> departures) {
-    return new Change.Put(
-        new VertexId(LABEL, name), Update.setting(Map.of("departures", departures)));
+  static Map<String, Object> count(Place place, List<Long> rows) {
+    return Map.of("rows", numbersProperty(place, rows));
   }
 
-  static Change.Put count(String name, Place place, List<Long> rows) {
-    return new Change.Put(
-        new VertexId(LABEL, name), Update.setting(Map.of("rows", numbersProperty(place, rows))));
+  static Map<String, Object> keepWhole(long wholeLsn) {
+    return Map.of("whole", wholeLsn);
   }
 
-  static Change.Put keepWhole(String name, long wholeLsn) {
-    return new Change.Put(new VertexId(LABEL, name), Update.setting(Map.of("whole", wholeLsn)));
-  }
-
-  Change write(String name) {
-    Map<String, @Nullable Object> properties = place.properties();
-    properties.putAll(Map.of("mapping", mapping.toJson(), "edited", isEdited, "facts", facts));
-    properties.put("labels", hasCopy() ? null : labels);
-    properties.put("unreached", unreached.isEmpty() ? null : unreached);
-    properties.put("departures", departures.isEmpty() ? null : departures);
-    properties.put("whole", wholeLsn == 0 ? null : wholeLsn);
-    properties.put("stop", stop);
-    properties.put("rows", numbersProperty(place, rows));
-    return set(name, properties);
+  /** Writes all of it. */
+  JobStep put(String name) {
+    Map<String, @Nullable Object> entries = place.properties();
+    entries.putAll(Map.of("mapping", mapping.toJson(), "edited", isEdited));
+    List.of(
+            relyOn(facts),
+            expect(unreached),
+            accountFor(departures),
+            count(place, rows),
+            keepWhole(wholeLsn))
+        .forEach(entries::putAll);
+    entries.put("labels", hasCopy() ? null : labels);
+    entries.put("stop", stop);
+    entries.put(USERS_VERTICES, hasUsersVertices);
+    entries.put(MAY_TRUNCATE, numbersProperty(place, mayTruncate));
+    entries.put(UNMARKED, mayLackNullMarks ? true : null);
+    List<String> reserved = hasCopy() ? List.of() : labels;
+    return new JobStep.Put(
+        new Job(
+            jobOf(name),
+            token,
+            place.lsn(),
+            reserved,
+            false,
+            JobJson.wholeStateOf(entries),
+            false));
   }
 }

@@ -1,7 +1,10 @@
 package dev.abreast.follow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import dev.abreast.model.Commit;
+import dev.abreast.protocol.RequestJson;
 import java.util.List;
 
 /** Trouble that trying again won't mend. The graph stays at a state that the database had. */
@@ -76,8 +79,8 @@ public final class CannotFollow extends RuntimeException {
   }
 
   private static String commandToSet(String follower, String property, Object value) {
-    return "abreast commit '{\"do\":[{\"put\":[\"%s\",\"%s\"],\"set\":{\"%s\":%s}}]}'"
-        .formatted(Bookmark.LABEL, follower, property, value);
+    Commit set = Commit.of().withJobSteps(List.of(Bookmark.set(follower, property, value)));
+    return "abreast commit '" + new String(RequestJson.encodeCommit(set), UTF_8) + "'";
   }
 
   CannotFollow kept() {

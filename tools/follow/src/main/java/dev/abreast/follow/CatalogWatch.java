@@ -4,7 +4,6 @@ import static dev.abreast.follow.Postgres.texts;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.follow.CatalogAssumption.Kind;
-import dev.abreast.model.Change;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -120,14 +119,14 @@ final class CatalogWatch {
   }
 
   /** What the bookmark has yet to be told. Facts that are in doubt stay out of it. */
-  List<Change> takeNews() {
-    List<Change> news = new ArrayList<>();
+  Map<String, Object> takeNews() {
+    Map<String, Object> news = new HashMap<>();
     if (hasNewFacts && !hasDoubts()) {
-      news.add(Bookmark.relyOn(publication, relied));
+      news.putAll(Bookmark.relyOn(relied));
       hasNewFacts = false;
     }
     if (unreached.takeChange()) {
-      news.add(Bookmark.expect(publication, unreached.lines()));
+      news.putAll(Bookmark.expect(unreached.lines()));
     }
     return news;
   }
@@ -158,9 +157,10 @@ final class CatalogWatch {
   }
 
   /** What the bookmark is to be told once an audit has settled today's doubts. */
-  List<Change.Put> newsAfterAudit() {
-    return List.of(
-        Bookmark.relyOn(publication, relied), Bookmark.expect(publication, unreached.lines()));
+  Map<String, Object> newsAfterAudit() {
+    Map<String, Object> news = new HashMap<>(Bookmark.relyOn(relied));
+    news.putAll(Bookmark.expect(unreached.lines()));
+    return news;
   }
 
   List<CatalogAssumption> facts() {

@@ -2,17 +2,20 @@ package dev.abreast.follow;
 
 import dev.abreast.client.Client;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
-import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.Guard;
+import dev.abreast.model.HalfLoaded;
+import dev.abreast.model.Job;
+import dev.abreast.model.JobStep;
+import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -128,7 +131,8 @@ public final class Follower {
         if (!hasReachedBoth || !failure.code().isTransient()) {
           throw new AbreastException(failure);
         }
-        yield failure.code().wireName();
+        // Other messages differ from one attempt to the next.
+        yield failure.message().contains("upgrade") ? failure.message() : failure.code().wireName();
       }
     };
   }
@@ -138,7 +142,6 @@ public final class Follower {
     Slot slot = new Slot(options.name(), sessions.main);
     boolean isAlone = slot.take();
     boolean isHalfLoaded = graph.isHalfLoaded();
-    Bookmark bookmark = graph.bookmark(slot.name);
     hasReachedBoth = true;
     if (isHalfLoaded) {
       return "a restore or the import of an export has not finished. If it has stopped, run it again";
@@ -148,6 +151,8 @@ public final class Follower {
       return rival;
     }
     slot.tryDropDraft();
+    adoptEarlierBookmark();
+    Bookmark bookmark = graph.bookmark(slot.name);
     if (bookmark == null || !bookmark.hasCopy() || mustRecopy) {
       bookmark = copy(sessions, slot, bookmark);
     } else if (options.mapping() != null && !options.mapping().equals(bookmark.mapping())) {
@@ -155,12 +160,9 @@ public final class Follower {
           "the graph was copied with another mapping. Run again with --recopy to copy the database anew");
     } else if (bookmark.stop() != null) {
       throw new CannotFollow("an earlier run stopped, since " + bookmark.stop());
-    } else if (bookmark.facts().isEmpty()) {
-      throw CannotFollow.withoutNewCopy(
-          "an earlier run stopped, and the graph was too full to keep the cause");
     }
     requireOwnRows(bookmark.labels());
-    Sender sender = new Sender(client, slot.name, bookmark.place(), null);
+    Sender sender = new Sender(client, slot.name, bookmark, false);
     Streams streams = new Streams(sessions, slot, sender, graph, notes);
     try (Repeater _ = new Repeater(DRAFT_RETRY_MILLIS, slot::tryDropDraft)) {
       Runnable onReady = () -> lastTrouble = "";
@@ -180,21 +182,30 @@ public final class Follower {
     return rival;
   }
 
+  /** Moves into a job the bookmark that a release before 0.10.0 has left in a vertex. */
+  private void adoptEarlierBookmark() {
+    StatusVertex vertex = graph.statusVertices().get(options.name());
+    if (vertex == null || !vertex.isBookmark()) {
+      return;
+    }
+    Bookmark earlier = vertex.bookmark();
+    if (!earlier.hasCopy() && !options.recopy()) {
+      // That release reserved no label, so clients may have written among its rows.
+      earlier.labels().forEach(this::requireUnused);
+    }
+    client.commit(vertex.adoption()).join();
+  }
+
   /** Keeps a stop in the bookmark, since its cause may leave no trace for the next start. */
   private void remember(CannotFollow stop) throws InterruptedException {
-    Commit note = Commit.of(Bookmark.stop(options.name(), stop));
-    // No copy is without facts, so this says the same and takes no room.
-    Commit withoutFacts = Commit.of(Bookmark.relyOn(options.name(), List.of()));
+    Commit note = Commit.of().withJobSteps(List.of(Bookmark.stop(options.name(), stop)));
     while (true) {
       try {
         client.commit(note).join();
         return;
       } catch (RuntimeException e) {
         Failure failure = AbreastException.find(e).orElseThrow(() -> e);
-        if (failure.code() == ErrorCode.GRAPH_FULL && !note.equals(withoutFacts)) {
-          note = withoutFacts;
-          continue;
-        }
+
         if (!failure.code().isTransient()) {
           notes.accept("Warning: the graph can't keep this stop, since " + failure.message());
           return;
@@ -236,30 +247,25 @@ public final class Follower {
     List<String> replaced =
         Stream.concat(owned.stream(), mapping.labels().stream()).distinct().toList();
     new Slot(slot.name, reading).publish(schema.tables.values());
-    // This claims the slot, and shuts out whatever an earlier process still has on its way.
-    Place attempt = Place.ofCopy(ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0));
+
     // A copy at one revision leaves nothing behind if it is interrupted.
     List<String> written = options.inSteps() ? replaced : owned;
-    // Any other label was unused as this began, so what it has by now is a client's.
-    Leftovers leftovers =
-        new Leftovers(
-            graph, replaced, owned, old == null ? Map.of() : old.leftovers(), options.recopy());
     Bookmark claim =
         new Bookmark(
-            attempt,
+            Job.newToken(),
+            Place.COPYING,
             mapping,
             isEdited,
             List.of(),
-            List.of(),
             written,
             List.of(),
-            0,
-            null,
-            leftovers.countsOf(written),
-            false,
             List.of());
-    Sender.claim(client, slot.name, old, claim);
-    Sender sender = new Sender(client, slot.name, attempt, options.inSteps() ? leftovers : null);
+    List<String> unused =
+        options.recopy()
+            ? List.of()
+            : written.stream().filter(label -> !owned.contains(label)).toList();
+    claim(claim, old, unused);
+    Sender sender = new Sender(client, slot.name, claim, options.inSteps());
     mustRecopy = false; // The claim says so from here on.
     // Another may have claimed one meanwhile.
     requireUnshared(mapping.labels(), Bookmark::wantedLabels);
@@ -288,30 +294,64 @@ public final class Follower {
       }
       List<CatalogAssumption> facts = CatalogAssumption.read(reading, slot.name, mapping);
       List<String> departed = departures.takeChange().orElse(List.of());
-      leftovers.delete(sender, options.inSteps());
+      // Any other label was unused as this began, so what it has by now is a client's.
+      deleteAll(options.recopy() ? replaced : owned, sender);
       List<Long> counts = copy.write(sender);
       reading.commit();
       Bookmark bookmark =
           new Bookmark(
+              claim.token(),
               Place.ofCopy(made.getConsistentPoint().asLong()),
               mapping,
               isEdited,
               CatalogAssumption.lines(facts),
-              List.of(),
               mapping.labels(),
               departed,
-              0,
-              null,
-              counts,
-              false,
-              List.of());
+              counts);
       requireUntorn(sessions, slot, bookmark);
-      sender.finish(bookmark.write(slot.name), bookmark.place());
+      sender.finishCopy(bookmark);
       sender.awaitAll();
       long rows = counts.stream().mapToLong(Long::longValue).sum();
       notes.accept("Copied %,d rows of %d tables.".formatted(rows, schema.tables.size()));
       return bookmark;
     }
+  }
+
+  /**
+   * Starts the job of a new copy, which shuts out whatever an earlier process still has on its way.
+   * All that lies under its labels from then on is the copy's, since it reserves them.
+   *
+   * @param unused those of its labels that must have no vertices so far
+   */
+  private void claim(Bookmark claim, @Nullable Bookmark old, List<String> unused) {
+    String name = options.name();
+    List<Guard> guards = new ArrayList<>(List.of(new Guard.Absent(HalfLoaded.MARK)));
+    unused.forEach(label -> guards.add(new Guard.None(new Member(GraphReader.anyVertex(label)))));
+    // A job whose vertex has been deleted is no bookmark.
+    JobStep isUnchanged =
+        old != null
+            ? old.isAt(name, old.place())
+            : new JobStep.Check(
+                Bookmark.jobOf(name),
+                graph.jobs().stream()
+                    .filter(job -> job.name().equals(Bookmark.jobOf(name)))
+                    .map(Job::token)
+                    .findAny()
+                    .orElse(Job.NO_TOKEN));
+    Commit commit = new Commit(guards, List.of(StatusVertex.put(name, claim)));
+    client.commit(commit.withJobSteps(List.of(isUnchanged, claim.put(name)))).join();
+  }
+
+  private void deleteAll(List<String> labels, Sender sender) {
+    Consumer<VertexId> delete = vertex -> sender.accept(new Change.Delete(vertex));
+    for (String label : labels) {
+      if (options.inSteps()) {
+        graph.drain(label, delete, sender::flush);
+      } else {
+        graph.vertices(label, delete);
+      }
+    }
+    sender.endDeletes();
   }
 
   /** Even in a snapshot, PostgreSQL takes partitions and enums' names from its present catalog. */
@@ -351,7 +391,12 @@ public final class Follower {
             var stop =
                 CannotFollow.withoutNewCopy(
                     "it shared a label with the follower " + options.name());
-            client.commit(Commit.of(Bookmark.stop(name.toString(), stop))).join();
+            StatusVertex vertex = graph.statusVertices().get(name);
+            Commit note =
+                vertex != null && vertex.isBookmark()
+                    ? Commit.of(vertex.stop(stop))
+                    : Commit.of().withJobSteps(List.of(Bookmark.stop(name, stop)));
+            client.commit(note).join();
           }
         });
     return own;
@@ -377,7 +422,7 @@ public final class Follower {
             if (labels.contains(label)) {
               throw new CannotFollow(
                   "the follower %s has the label %s: map the table to another label, or delete the vertex %s if that follower has ended for good"
-                      .formatted(name, label, new VertexId(Bookmark.LABEL, name)));
+                      .formatted(name, label, StatusVertex.idOf(name)));
             }
           }
         });

@@ -7,13 +7,15 @@ import dev.abreast.client.Client;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.HalfLoaded;
+import dev.abreast.model.Job;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
+import dev.abreast.protocol.JobListing;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -57,36 +59,57 @@ final class GraphReader {
     this.patient = patient;
   }
 
-  @Nullable Bookmark bookmark(String name) {
-    return bookmark(name, Map.of());
+  /** The followers' vertices, by name. */
+  Map<String, StatusVertex> statusVertices() {
+    Map<String, StatusVertex> found = new TreeMap<>();
+    String query =
+        "MATCH (b:%s) WHERE labels(b)[0] = '%<s' RETURN b.id, properties(b)"
+            .formatted(StatusVertex.LABEL);
+    for (var row : rows(query, Map.of())) {
+      String name = String.valueOf(row.getFirst());
+      found.put(name, new StatusVertex(name, (Map<?, ?>) requireNonNull(row.getLast())));
+    }
+    return found;
   }
 
-  /** The same as it would be with these properties set. */
-  @Nullable Bookmark bookmark(String name, Map<String, @Nullable Object> set) {
-    var rows = rowsOf(List.of(new VertexId(Bookmark.LABEL, name)), "properties(x)");
-    if (rows.isEmpty()) {
-      return null;
+  /** The bookmarks of all followers, by name. */
+  Map<String, Bookmark> bookmarks() {
+    Map<String, StatusVertex> vertices = statusVertices();
+    Map<String, Bookmark> found = new TreeMap<>();
+    List<Job> jobs = jobs();
+    for (StatusVertex vertex : vertices.values()) {
+      if (vertex.isBookmark()) {
+        found.put(vertex.name(), vertex.bookmark());
+      } else {
+        jobs.stream()
+            .filter(job -> job.name().equals(Bookmark.jobOf(vertex.name())))
+            .forEach(job -> found.put(vertex.name(), Bookmark.of(job)));
+      }
     }
-    Map<Object, @Nullable Object> properties =
-        new HashMap<>((Map<?, ?>) requireNonNull(rows.getFirst().getFirst()));
-    properties.putAll(set);
-    return Bookmark.of(properties);
+    return found;
+  }
+
+  @Nullable Bookmark bookmark(String name) {
+    return bookmarks().get(name);
+  }
+
+  /** The same for all followers but one. */
+  Map<String, Bookmark> bookmarksBesides(String name) {
+    Map<String, Bookmark> others = bookmarks();
+    others.remove(name);
+    return others;
+  }
+
+  List<Job> jobs() {
+    try {
+      return JobListing.jobsIn(rows(JobListing.OPEN.query(), Map.of()));
+    } catch (RuntimeException e) {
+      throw JobListing.explain(e);
+    }
   }
 
   boolean isHalfLoaded() {
-    return count(List.of(HalfLoaded.MARK)) > 0;
-  }
-
-  /** The bookmarks of all followers but one, by name. */
-  Map<Object, Bookmark> bookmarksBesides(String name) {
-    Map<Object, Bookmark> others = new LinkedHashMap<>();
-    String query =
-        "MATCH (b:" + Bookmark.LABEL + ") WHERE b.id <> $name RETURN b.id, properties(b)";
-    for (var row : rows(query, Map.of("name", name))) {
-      others.put(
-          requireNonNull(row.getFirst()), Bookmark.of((Map<?, ?>) requireNonNull(row.getLast())));
-    }
-    return others;
+    return jobs().stream().anyMatch(Job::closesGraph) || count(List.of(HalfLoaded.MARK)) > 0;
   }
 
   /**
@@ -172,7 +195,20 @@ final class GraphReader {
   }
 
   boolean hasVertices(String label) {
-    return !rows("MATCH (v:%s) RETURN v.id LIMIT 1".formatted(quoted(label)), Map.of()).isEmpty();
+    return !rows(anyVertex(label), Map.of()).isEmpty();
+  }
+
+  /** Whether a vertex of a label has one of these properties. */
+  boolean hasAnyOf(String label, List<String> properties) {
+    String query =
+        "MATCH (v:%s) WHERE any(name IN $names WHERE v[name] IS NOT NULL) RETURN v.id LIMIT 1"
+            .formatted(quoted(label));
+    return !rows(patient, query, Map.of("names", properties)).isEmpty();
+  }
+
+  /** A query that has a row if a vertex has this label. */
+  static String anyVertex(String label) {
+    return "MATCH (v:%s) RETURN v.id LIMIT 1".formatted(quoted(label));
   }
 
   void vertices(String label, Consumer<VertexId> out) {

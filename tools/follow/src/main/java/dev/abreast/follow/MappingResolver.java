@@ -32,7 +32,7 @@ final class MappingResolver {
   MappingResolver(Mapping mapping, Catalog catalog, Consumer<String> notes) {
     this.mapping = mapping;
     this.catalog = catalog;
-    claim("the label " + Bookmark.LABEL);
+    claim("the label " + StatusVertex.LABEL);
     mapping.tables().forEach((name, entry) -> tables.put(name, bind(name, entry, notes)));
   }
 

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param isCopy whether nothing has applied since the copy, so that the slot is exactly here
  */
 record Place(long lsn, Place.@Nullable Transaction last, boolean isCopy) {
+  /** Where the graph is while no copy is whole. */
+  static final Place COPYING = ofCopy(-1);
+
   /** {@code commitLsn} is where its commit begins in the log. */
   record Transaction(long commitLsn, long commitMicros, long id) {
     /** Reads the body of the stream's message that begins one. */
@@ -51,10 +54,10 @@ record Place(long lsn, Place.@Nullable Transaction last, boolean isCopy) {
     return last == null ? lsn : last.commitLsn();
   }
 
-  /** As the bookmark keeps it. */
+  /** As the state of the bookmark's job keeps it, beside the position. */
   Map<String, @Nullable Object> properties() {
     Map<String, @Nullable Object> properties = new HashMap<>();
-    properties.put("lsn", lsn);
+
     if (last != null) {
       properties.put("proof", List.of(lsn, last.commitLsn(), last.commitMicros(), last.id()));
     } else if (isCopy) {

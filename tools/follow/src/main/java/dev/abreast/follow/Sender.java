@@ -7,6 +7,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Guard;
 import dev.abreast.model.HalfLoaded;
+import dev.abreast.model.JobStep;
 import dev.abreast.model.Stage;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +41,8 @@ final class Sender implements Consumer<Change> {
 
   private final Client client;
   private final String name;
-  private final @Nullable Leftovers steps;
+  private final Bookmark held;
+  private final boolean isInSteps;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private long bytesInFlight;
   private Place sent;
@@ -55,15 +58,16 @@ final class Sender implements Consumer<Change> {
   private final Set<Change> hubs = new LinkedHashSet<>();
 
   /**
-   * @param place where the bookmark is
-   * @param steps counts the parts if each applies at once. It is null if they are staged
+   * @param held the bookmark as the graph has it
+   * @param isInSteps whether each part applies at once. Otherwise they are staged
    */
-  Sender(Client client, String name, Place place, @Nullable Leftovers steps) {
+  Sender(Client client, String name, Bookmark held, boolean isInSteps) {
     this.client = client;
     this.name = name;
-    this.steps = steps;
-    sent = place;
-    acknowledged = place;
+    this.held = held;
+    this.isInSteps = isInSteps;
+    sent = held.place();
+    acknowledged = sent;
   }
 
   @Override
@@ -78,10 +82,10 @@ final class Sender implements Consumer<Change> {
 
   /** Must come between the deletes of a copy and its rows. */
   synchronized void endDeletes() {
-    if (steps != null) {
+    if (isInSteps) {
       flush();
       for (Change hub : hubs) {
-        apply(List.of(hub), steps);
+        commit(List.of(hub), null, List.of()).join();
       }
     }
   }
@@ -105,10 +109,23 @@ final class Sender implements Consumer<Change> {
     }
   }
 
-  /** Sends the rest, with a change that moves the bookmark to {@code place}. */
-  synchronized void finish(Change bookmark, Place place) {
-    accept(bookmark);
-    send(parts == 0 ? null : new Stage(stage, parts, true));
+  /** Sends the rest, and moves the bookmark to {@code place}, with news for its state. */
+  void finish(Place place, Map<String, ? extends @Nullable Object> news) {
+    finish(Bookmark.move(name, place, news), place);
+  }
+
+  /** Sends the rest of a copy, and puts the bookmark that says that it is whole. */
+  synchronized void finishCopy(Bookmark whole) {
+    if (isInSteps) {
+      flush();
+    }
+    changes.add(StatusVertex.put(name, whole));
+    finish(whole.put(name), whole.place());
+  }
+
+  private synchronized void finish(JobStep move, Place place) {
+    awaitRoom();
+    noteSent(commit(changes, parts == 0 ? null : new Stage(stage, parts, true), List.of(move)));
     Sent last = inFlight.removeLast();
     inFlight.add(new Sent(last.answer(), last.bytes(), place));
     sent = place;
@@ -130,20 +147,6 @@ final class Sender implements Consumer<Change> {
     }
   }
 
-  /** Waits for all answers. If the graph was too full, it discards, and returns false. */
-  synchronized boolean awaitAllUnlessFull() {
-    try {
-      awaitAll();
-      return true;
-    } catch (RuntimeException e) {
-      if (!hasCode(e, ErrorCode.GRAPH_FULL)) {
-        throw e;
-      }
-      discard();
-      return false;
-    }
-  }
-
   /** Goes back to the last acknowledged place, once all that followed a refusal has ended too. */
   synchronized void discard() {
     inFlight.forEach(each -> each.answer().exceptionally(_ -> null).join());
@@ -161,20 +164,19 @@ final class Sender implements Consumer<Change> {
   }
 
   private void sendPart() {
+    if (isInSteps) {
+      step(changes);
+      noteSent(CompletableFuture.completedFuture(null));
+      return;
+    }
     if (parts == 0) {
       stage = UUID.randomUUID().toString();
     }
-    send(steps != null ? null : new Stage(stage, parts++, false));
+    awaitRoom();
+    noteSent(commit(changes, new Stage(stage, parts++, false), List.of()));
   }
 
-  private void send(@Nullable Stage part) {
-    CompletableFuture<?> answer = CompletableFuture.completedFuture(null);
-    if (steps != null) {
-      step(changes, steps);
-    } else {
-      awaitRoom();
-      answer = commit(changes, part);
-    }
+  private void noteSent(CompletableFuture<?> answer) {
     inFlight.add(new Sent(answer, bytes, null));
     bytesInFlight += bytes;
     changes = new ArrayList<>();
@@ -186,42 +188,21 @@ final class Sender implements Consumer<Change> {
    * A step must not apply after one that failed, so each waits for its answer. Only the graph knows
    * how much a delete removes, so one that it finds too large goes again in halves.
    */
-  private void step(List<Change> step, Leftovers counts) {
+  private void step(List<Change> step) {
     try {
-      apply(step, counts);
+      commit(step, null, List.of()).join();
     } catch (RuntimeException e) {
       if (!isTooLarge(e)) {
         throw e;
       } else if (step.size() > 1) {
-        step(step.subList(0, step.size() / 2), counts);
-        step(step.subList(step.size() / 2, step.size()), counts);
+        step(step.subList(0, step.size() / 2));
+        step(step.subList(step.size() / 2, step.size()));
       } else if (step.getFirst() instanceof Change.Delete) {
         hubs.addAll(step);
       } else {
         throw e;
       }
     }
-  }
-
-  /** The counts come first, since the bookmark that ends a copy replaces them. */
-  private void apply(List<Change> step, Leftovers counts) {
-    List<Change> all = new ArrayList<>(step);
-    all.addFirst(Bookmark.count(name, sent, counts.countsAfter(step)));
-    commit(all, null).join();
-    counts.pass(step);
-  }
-
-  /** Writes a bookmark in place of an old one, or for null of none. */
-  static void claim(Client client, String name, @Nullable Bookmark old, Bookmark claim) {
-    List<Guard> guards = guardsAt(name, old == null ? null : old.place());
-    if (old != null) {
-      guards.add(old.hasSameLeftovers(name));
-    }
-    client.commit(new Commit(guards, List.of(claim.write(name)))).join();
-  }
-
-  private static List<Guard> guardsAt(String name, @Nullable Place place) {
-    return new ArrayList<>(List.of(Bookmark.isAt(name, place), new Guard.Absent(HalfLoaded.MARK)));
   }
 
   static boolean isTooLarge(RuntimeException thrown) {
@@ -232,8 +213,14 @@ final class Sender implements Consumer<Change> {
     return AbreastException.find(thrown).filter(f -> f.code() == code).isPresent();
   }
 
-  private CompletableFuture<?> commit(List<Change> all, @Nullable Stage part) {
-    return client.commit(new Commit(guardsAt(name, sent), all).asPart(part));
+  private CompletableFuture<?> commit(List<Change> all, @Nullable Stage part, List<JobStep> steps) {
+    List<Guard> guards =
+        List.of(StatusVertex.isThere(name, sent), new Guard.Absent(HalfLoaded.MARK));
+    return client.commit(
+        new Commit(guards, all)
+            .asPart(part)
+            .withJobSteps(steps)
+            .withJobSteps(List.of(held.isAt(name, sent))));
   }
 
   private void awaitOldest() {

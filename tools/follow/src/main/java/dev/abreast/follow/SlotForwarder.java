@@ -1,12 +1,10 @@
 package dev.abreast.follow;
 
-import dev.abreast.model.Change;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.Collection;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Passes transactions from a slot to the graph. Those that wait together go in one commit. */
@@ -50,7 +48,7 @@ final class SlotForwarder {
 
   private Batch batch;
   private long sentLsn;
-  private List<Change> unsaved = List.of();
+
   private @Nullable Reach reach;
 
   SlotForwarder(
@@ -103,11 +101,8 @@ final class SlotForwarder {
    * first batch also tries to where a doubt might have gone unnoticed.
    *
    * @param auditedLsn the position up to which an audit has settled all doubts, or 0
-   * @param findings those of an audit for which the graph had no room, to go with the first batch
    */
-  void run(Bookmark bookmark, long auditedLsn, List<Change> findings)
-      throws SQLException, InterruptedException {
-    unsaved = findings;
+  void run(Bookmark bookmark, long auditedLsn) throws SQLException, InterruptedException {
     boolean hasPartitions = tables.stream().anyMatch(table -> table.relation.isPartitioned());
     long backlogLsn = auditedLsn == 0 ? slot.endOfLog() : auditedLsn;
     Departures departures = new Departures(slot.connection, tables, bookmark.departures());
@@ -160,8 +155,8 @@ final class SlotForwarder {
           reachPresent("a deleted row had an edge that a foreign key may have needed since", false);
           continue;
         }
-        List<Change> news = watch.takeNews();
-        departures.takeChange().ifPresent(lines -> news.add(Bookmark.accountFor(slot.name, lines)));
+        Map<String, Object> news = watch.takeNews();
+        departures.takeChange().ifPresent(lines -> news.putAll(Bookmark.accountFor(lines)));
         pass(
             counts,
             outdated,
@@ -196,29 +191,17 @@ final class SlotForwarder {
   private void pass(
       RowCounts counts,
       OldEdges.Outdated outdated,
-      List<Change> news,
+      Map<String, Object> news,
       boolean isIdle,
       boolean mustMove,
       long startNanos)
       throws SQLException {
     Place read = decoder.place();
     if (mustMove || batch.size() > 0 || !news.isEmpty() || read.lsn() - sentLsn > IDLE_LOG_BYTES) {
-      // An empty batch makes no room for the news, so they may have to wait for a later one.
-      unsaved = Stream.concat(unsaved.stream(), news.stream()).toList();
-      boolean mayWait = !unsaved.isEmpty() && batch.size() == 0;
-      Change count = Bookmark.count(slot.name, read, counts.pass(batch, this::settledGraph));
-      if (mayWait) {
-        sender.awaitAll(); // The refusal of an earlier batch must not pass for this one's.
-      } else {
-        pace.sending(batch.transactions(), read.lsn());
-      }
+      news.putAll(Bookmark.count(read, counts.pass(batch, this::settledGraph)));
+      pace.sending(batch.transactions(), read.lsn());
       batch.write(outdated, sender);
-      unsaved.forEach(sender);
-      sender.accept(count);
-      sender.finish(Bookmark.moveTo(slot.name, read), read);
-      if (!mayWait || sender.awaitAllUnlessFull()) {
-        unsaved = List.of();
-      }
+      sender.finish(read, news);
       sentLsn = read.lsn();
     }
     batch = new Batch(tables, this::settledGraph);

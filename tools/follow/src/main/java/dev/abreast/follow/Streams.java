@@ -1,12 +1,10 @@
 package dev.abreast.follow;
 
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,10 +31,6 @@ final class Streams {
   private final GraphReader graph;
   private final Consumer<String> notes;
 
-  /** What audits have found at {@link #unsavedLsn}, as properties that the bookmark still lacks. */
-  private final Map<String, @Nullable Object> unsaved = new HashMap<>();
-
-  private long unsavedLsn;
   private long auditedLsn;
   private boolean isReady;
 
@@ -104,10 +98,8 @@ final class Streams {
   }
 
   private Bookmark ownBookmark() {
-    if (sender.acknowledged().lsn() != unsavedLsn) {
-      unsaved.clear();
-    }
-    Bookmark bookmark = graph.bookmark(slot.name, unsaved);
+
+    Bookmark bookmark = graph.bookmark(slot.name);
     if (bookmark == null || bookmark.place().lsn() != sender.acknowledged().lsn()) {
       throw new AbreastException(ErrorCode.GUARD_FAILED, "the bookmark has moved");
     }
@@ -132,10 +124,15 @@ final class Streams {
         SlotStream stream = new SlotStream(replication, slot.name, place.resumeLsn())) {
       requireSameHistory(place);
       Decoder decoder = new Decoder(schema, watch, place, notes);
-      if (watch.hasDoubts() && place.lsn() >= auditedLsn) {
-        List<Change.Put> news = new ArrayList<>(watch.newsAfterAudit());
+      List<Table> unmarked =
+          schema.tables.values().stream()
+              .filter(table -> bookmark.mayLackNullMarks() && !table.nullMarks().isEmpty())
+              .toList();
+      if ((watch.hasDoubts() && place.lsn() >= auditedLsn) || !unmarked.isEmpty()) {
+        Map<String, @Nullable Object> news = new HashMap<>(watch.newsAfterAudit());
+        news.put(Bookmark.UNMARKED, null);
         try (Connection reading = sessions.open()) {
-          Audit audit = new Audit(reading, slot, watch, decoder, graph, schema.tables);
+          Audit audit = new Audit(reading, slot, watch, decoder, graph, schema.tables, unmarked);
           auditedLsn = audit.run(stream);
           if (!audit.overfullLabels().isEmpty() && !bookmark.hasUsersVertices()) {
             throw CannotFollow.strangeVertices(audit.overfullLabels(), slot.name);
@@ -143,16 +140,20 @@ final class Streams {
           if (lacksCounts) {
             requireUsersWord(
                 bookmark, audit.uncountedTables(), List.copyOf(schema.tables.values()));
-            news.add(Bookmark.count(slot.name, place, audit.rowsAtPlace()));
+            news.putAll(Bookmark.count(place, audit.rowsAtPlace()));
           }
           if (audit.doubtsEarlierStates()) {
-            news.add(Bookmark.keepWhole(slot.name, decoder.place().lsn()));
+            news.putAll(Bookmark.keepWhole(decoder.place().lsn()));
           }
+          audit.markNulls(marks -> {
+            marks.forEach(sender);
+            sender.finish(place, Map.of());
+          });
         } catch (CannotFollow stop) {
           ownBookmark(); // The graph says nothing if another follower has gone on meanwhile.
           throw stop;
         }
-        trySaving(news, place);
+        sender.finish(place, news);
         return;
       }
       var forwarder =
@@ -173,10 +174,7 @@ final class Streams {
         notes.accept("Following from " + position + ". The graph is ready.");
         onReady.run();
       }
-      forwarder.run(
-          bookmark,
-          auditedLsn,
-          unsaved.isEmpty() ? List.of() : List.of(Bookmark.set(slot.name, unsaved)));
+      forwarder.run(bookmark, auditedLsn);
       // A batch that had to reach further than the audit needs a new one.
       auditedLsn = Math.min(auditedLsn, place.lsn());
     }
@@ -187,16 +185,6 @@ final class Streams {
     if (!bookmark.mayTruncate().containsAll(places)) {
       throw CannotFollow.truncatesUncounted(
           uncounted, slot.name, Bookmark.numbersProperty(bookmark.place(), places));
-    }
-  }
-
-  /** In a full graph an audit's findings wait for the first batch, whose deletes may make room. */
-  private void trySaving(List<Change.Put> findings, Place place) {
-    findings.forEach(finding -> unsaved.putAll(finding.update().set()));
-    unsavedLsn = place.lsn();
-    sender.finish(Bookmark.set(slot.name, unsaved), place);
-    if (sender.awaitAllUnlessFull()) {
-      unsaved.clear();
     }
   }
 

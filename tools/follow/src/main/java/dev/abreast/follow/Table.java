@@ -236,6 +236,11 @@ final class Table {
         .toList();
   }
 
+  /** Those of {@link #nullMarksOf} for all its foreign keys. */
+  Map<Integer, String> nullMarks() {
+    return nullMarks;
+  }
+
   /**
    * For each place of an end that is neither a property nor in the id, the property that is true
    * while it is null. Nothing else would show that an edge at such a row is not the row's own.
