@@ -73,6 +73,15 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | Spool | its blocks continue the last span | each block's digest, as it is added. It holds the commits of one backup's time, on disk |
 | Restore inside a block | the part has the cluster's own digest | a first replay to the block's end |
 
+## Jobs
+
+| Mechanism | It assumes that | Made sure of by |
+| --- | --- | --- |
+| [A job's record](jobs.md) | every copy of the graph has the same jobs at one revision | the steps are in the digest, and replicas check them again. `JobsTest.replicasBackupsAndCutBlocksHaveTheVotersJobs` |
+| | the leader's forecast may take a stale commit to apply | the trail. `JobsTest.aStatementNeverSeesTheChangesOfAStaleCommit` |
+| | a token never comes back, so its refusal need not be remembered | the commands draw each at random |
+| Reserved labels | every write reaches the log as plain changes that name their vertices | `JobsTest.aReservedLabelRefusesEveryOtherWriterUntilTheJobEnds` and `aStageIsCheckedAsItApplies` |
+
 ## Three faults of the unreleased 0.10.0
 
 | Fault | In 0.9.0 |

@@ -24,3 +24,5 @@ A line that is too long now has whole coordinates without a fraction, which resc
 ## Cost
 
 A node estimates the size of each value that it is sent, and writes out one that may be near the limit. That was not measured. A value that an earlier release stored under another short spelling, or built in a statement, is still left out. No lines could carry it, since this release refuses every commit that would leave such a value, also one that appends to it. A backup holds it.
+
+Carrying it would need a change that is sent in pieces, and a limit on encoded size in place of JSON size. That is not worth a format, since nothing is lost in silence: the export names the value and exits with 1. So it is listed as a refusal.

@@ -15,11 +15,11 @@ A copy in steps has claimed its labels by then, so its next start still deleted 
 The next attempt keeps the vertices of a label that no step has written. For any other it compares the count with the graph's before each page of deletes, and stops at a surplus. Its claim is guarded on those counts, since a dead process may have a step on its way.
 A client's vertex that the copy has overwritten is counted as the copy's. An interrupted copy of an earlier release has no counts, and is deleted whole.
 
-A client that deletes one of the copy's vertices and adds one of its own leaves the count as it was, and loses its vertex. `testing/known-issues/connectors/swapped-leftover-is-deleted.js` shows that.
-A sum of the ids' hashes in the bookmark would show the swap. It has not been tried. It would also stop the copy after a mere delete, and it needs a listing of the whole label before the first delete, which some labels don't allow.
+A client that deleted one of the copy's vertices and added one of its own left the count as it was, and lost its vertex.
+So release 0.10.0 drops the counts. The copy's [job](../jobs.md) reserves its labels, and whatever lies there is the copy's. An interrupted copy of an earlier release had no reservation, and is replaced only with `--recopy`.
 
 ## Test
-`FollowEdgesTest`: `aFirstCopyKeepsTheVerticesThatCameWhileItWaited`, `aCopyInStepsThatStartsAgainKeepsWhatCameBeforeItsFirstStep` and `aCopyInStepsThatStartsAgainDeletesOnlyWhatItHadWritten`.
+`FollowEdgesTest`: `aFirstCopyKeepsTheVerticesThatCameWhileItWaited`, `noClientWritesAmongTheRowsOfAnInterruptedCopyInSteps` and `aCopyInStepsThatIsNoLongerReservedIsReplacedOnlyOnRequest`.
 
 ## Cost
-A copy that starts again counts a label once for each page of deletes. The pages were [too small at first](restarted-copy-miscounts-a-second-label.md).
+Clients can't write under those labels until the copy is whole or abandoned.

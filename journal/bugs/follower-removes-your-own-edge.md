@@ -26,12 +26,15 @@ One case stayed at first: a client's only keyless edge on a `NULL` foreign key w
 | A count of the follower's edges in its bookmark | The read took 4.5, 3.0 and 2.6 s for a million edges, and a surplus doesn't say which edge is the client's |
 | A vertex of its own for each such row | It can double a copy's changes and vertices |
 
-**A row of an earlier release's copy has no mark until its next update**, which can still remove such an edge. Marking them all at the upgrade would need room that a full graph lacks, and wouldn't find an edge that is there already.
+A row of an earlier release's copy had no mark until its next update, which could still remove such an edge. So when release 0.10.0 adopts a bookmark, it reads those tables in an audit's snapshot, and writes the missing marks before it applies anything. In a full graph it stops and asks for room.
+
+The snapshot doesn't show what a key was before the backlog changed its row. Marking all such rows that are null by now would stop an ordinary upgrade at each key that has just become null. So they are marked only if the copy lacks a mark elsewhere, or has none at all.
+**A key that goes from null to a value in that first backlog still loses the edge.** The stream and the graph are those of a key that moved, and stopping for each of those would stop most upgrades.
 
 ## Test
 
 `FollowEdgesTest`: `anUpdateRemovesOnlyTheEdgeThatItsForeignKeyGave`, `theOldEdgeIsFoundForEveryTypeOfKey`, `aJoinRowTakesNoValueFromTheUsersParallelEdge`, `anEdgeThatNothingTellsFromItsOwnStopsIt` and `theUsersOnlyEdgeIsNotTakenForThatOfAKeyThatIsNull`.
-`testing/known-issues/connectors/follower-removes-your-only-edge.js` shows what is left.
+`aCopyWithoutNullMarksKeepsTheUsersOnlyEdge` and `anAdoptedCopyWithItsNullMarksFollowsAKeyThatBecameNull` cover the upgrade.
 
 ## Cost
 

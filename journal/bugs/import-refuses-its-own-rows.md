@@ -13,7 +13,7 @@ A key counted as the number of a parallel edge by its looks alone.
 
 ## Fix
 An edge that an earlier batch of this run creates under its guard is neither guarded nor compared again. The batch is remembered by its number, so that it keeps its own guard when it is sent again. If that guard fails, the later rows are compared after all.
-`NamedValues` takes only the edges that have several rows, which a rerun still needs. A rerun with more of their values than the heap has room for still needs `--overwrite-edges`, as `testing/known-issues/connectors/many-merging-rows-refuse-a-rerun.js` shows.
+Release 0.10.0 [compares no values](later-import-merges-edges.md), so `NamedValues` is gone, and every rerun of such rows takes `--overwrite-edges`.
 A key is a number only if no row has it of its own.
 
 ## Test

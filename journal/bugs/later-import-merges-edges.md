@@ -23,12 +23,15 @@ The tester of the tools, a model, found that a row with an empty `:KEY` was neve
 That tester also read that two lists with a NaN each passed for equal, and that guards compared no value with a NaN. Such rows now go to the query, however many edges are parallel (`aValueWithANaNIsComparedLikeAnyOther`).
 Edges that come after the check [are now compared too](resumed-import-overwrites-an-edge.md), and the exemption for lines of JSON [is narrower](guarded-line-lets-a-row-overwrite.md).
 
-**Two equal payments still merge, with a warning.** June's `payments.csv` can have the same path and bytes as May's. The command and the graph are then exactly those of a rerun, which the manual has always said changes nothing, so no import can get both right.
-Refusing both would break each job that reloads its files. Refusing only a file in which a new row comes before a repeated one would break a nightly dump that is sorted.
+**Two equal payments still merged, with a warning.** June's `payments.csv` can have the same path and bytes as May's. The command and the graph are then exactly those of a rerun, so no import can get both right.
+
+Release 0.10.0 therefore asks. Any row with no key that meets a stored edge is refused, unless the command has `--overwrite-edges` or `--add-edges`. The comparison of values went, with its 477 lines, and a guard on each edge's absence is all that is left.
+A run that goes on knows from its [job](../jobs.md) which rows are its own.
+
+`--add-edges` puts a random tag of the job into each key. Numbering on from the stored edges would have kept most edges without a key, but takes a read for each pair of ends, and races with other writers.
 
 ## Test
-`ImportRerunTest.aRowOverwritesAnEdgeWithNoKeyOnlyIfAskedTo` and `eachParallelEdgeIsComparedWithItsOwnRow`.
-`testing/known-issues/connectors/two-imports-merge-equal-edges.js` shows what is left.
+`ImportRerunTest`: `equalRowsWithNoKeyAreRefusedUntilTheCommandSaysWhatTheyAre`, `aRunThatGoesOnNeitherMeetsNorDoublesItsOwnEdges` and `addedEdgesAreNotAddedAgainAfterARefusal`.
 
 ## Cost
-A job that reloads edited edges with no key needs the option. If the graph has edges of a type already, the import reads its files once more, and makes a read for each batch. That was not measured.
+A script that reloads edges with no key needs `--overwrite-edges`. If the graph has edges of a type already, the import reads its files once more, and makes a commit of guards for each batch. That was not measured.

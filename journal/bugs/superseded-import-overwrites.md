@@ -14,12 +14,8 @@ And a run that found its bookmark gone after a line with its own key put it back
 ## Fix
 The first two kinds are guarded on the run's token. A run puts its bookmark back only after a line that can have deleted it, which takes Cypher or a delete under `_Import`.
 
-## What is left
-A line within about 130 bytes of the limit of 16 MiB has no room for the guard. Cutting it would show half of a line, and refusing it would refuse exports that load today.
-The retry key in the header takes no room, and a new run could use up the old run's next key. That was not built: the key names a batch, so it would miss a run that moves on between the new run's look and its claim.
-`testing/known-issues/connectors/superseded-import-sends-one-line.js` shows the case.
-
-A line with its own key can't be guarded on a token, since its key stands for one body in every run. So a replaced run can still apply that one line, at most once. If the line has Cypher, the run can also still go on. That was not run.
+That left two cases. A line within about 130 bytes of 16 MiB had no room for the guard, and a line with its own key can't have one, since its key stands for one body in every run.
+Release 0.10.0 closes both with [the job's token](../jobs.md), which travels outside the body and the retry hash.
 
 ## Test
 `ImportRerunTest`: `aLineThatIsSentAloneIsRefusedOnceAnotherRunHasTakenOver` and `aLineWithItsOwnKeyDoesNotBringBackAReplacedImport`.
