@@ -85,12 +85,16 @@ public final class JobListing {
     throw new IllegalArgumentException("the node's list of jobs has a row of another form");
   }
 
-  /** Explains the refusal of a listing by a node that doesn't know the statement. */
-  public static RuntimeException explain(RuntimeException thrown) {
+  /** Whether a listing was refused by a node that doesn't know the statement. */
+  public static boolean isUnknown(RuntimeException thrown) {
     return AbreastException.find(thrown)
-            .filter(failure ->
-                failure.code() == ErrorCode.BAD_QUERY || failure.code() == ErrorCode.UNSUPPORTED)
-            .isPresent()
+        .filter(failure -> failure.code() == ErrorCode.BAD_QUERY || failure.code() == ErrorCode.UNSUPPORTED)
+        .isPresent();
+  }
+
+  /** Explains such a refusal, and returns any other failure as it is. */
+  public static RuntimeException explain(RuntimeException thrown) {
+    return isUnknown(thrown)
         ? new AbreastException(
             ErrorCode.UNAVAILABLE,
             "this node's release is older than 0.10.0, and keeps no jobs; finish the upgrade")

@@ -205,7 +205,6 @@ public final class Follower {
         return;
       } catch (RuntimeException e) {
         Failure failure = AbreastException.find(e).orElseThrow(() -> e);
-
         if (!failure.code().isTransient()) {
           notes.accept("Warning: the graph can't keep this stop, since " + failure.message());
           return;

@@ -98,7 +98,6 @@ final class Streams {
   }
 
   private Bookmark ownBookmark() {
-
     Bookmark bookmark = graph.bookmark(slot.name);
     if (bookmark == null || bookmark.place().lsn() != sender.acknowledged().lsn()) {
       throw new AbreastException(ErrorCode.GUARD_FAILED, "the bookmark has moved");

@@ -19,6 +19,18 @@ public final class JobRecords {
     return JobListing.jobsIn(rows(client, JobListing.OPEN));
   }
 
+  /** The same for a command that needs no job of its own, and so may use a node that keeps none. */
+  static List<Job> readAny(Client client) {
+    try {
+      return JobListing.jobsIn(Loader.rows(client, JobListing.OPEN.query(), Map.of()));
+    } catch (RuntimeException e) {
+      if (!JobListing.isUnknown(e)) {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
   /** The time with which a job last ended, if the cluster remembers one. */
   static OptionalLong endMillis(Client client, String name) {
     return rows(client, JobListing.ENDED).stream()
