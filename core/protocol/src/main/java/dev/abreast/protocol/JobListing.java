@@ -88,7 +88,8 @@ public final class JobListing {
   /** Whether a listing was refused by a node that doesn't know the statement. */
   public static boolean isUnknown(RuntimeException thrown) {
     return AbreastException.find(thrown)
-        .filter(failure -> failure.code() == ErrorCode.BAD_QUERY || failure.code() == ErrorCode.UNSUPPORTED)
+        .filter(failure ->
+            failure.code() == ErrorCode.BAD_QUERY || failure.code() == ErrorCode.UNSUPPORTED)
         .isPresent();
   }
 

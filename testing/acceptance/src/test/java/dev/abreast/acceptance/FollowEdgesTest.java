@@ -538,14 +538,15 @@ class FollowEdgesTest extends WithDatabase {
       interruptAfterClaim("--in-steps");
       shell.abreast("jobs", url, "--abandon", "follow-abreast").result();
       write("CREATE (:depots {id: 9}), (:Own:depots {id: 0})");
- expectStop(follow("--in-steps", "--name", "other"), "already has vertices labelled depots");
+      expectStop(follow("--in-steps", "--name", "other"), "already has vertices labelled depots");
 
       Program follower = follow("--in-steps", "--recopy");
       Shell.await(() -> job().isPresent());
       endAsAnEarlierRelease(follower);
     }
     expectStop(follow("--in-steps"), "already has vertices labelled depots");
-    follow("--in-steps", "--recopy").awaitOutput("Following"); assertThat(rows("MATCH (d:depots) RETURN d.id ORDER BY d.id")).hasToString("[[0], [1], [2]]");
+    follow("--in-steps", "--recopy").awaitOutput("Following");
+    assertThat(rows("MATCH (d:depots) RETURN d.id ORDER BY d.id")).hasToString("[[0], [1], [2]]");
   }
 
   @Test

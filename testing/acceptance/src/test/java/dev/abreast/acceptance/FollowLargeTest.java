@@ -41,7 +41,7 @@ class FollowLargeTest extends WithDatabase {
         CREATE TABLE early PARTITION OF docs FOR VALUES FROM (0) TO (1)\
         """);
     Program follower = follow("--timeout=180").awaitOutput("Following");
-    
+
     database.execute("INSERT INTO docs VALUES (0)");
     awaitRows(follower, DOCS, "[[1]]");
     follower.process().destroyForcibly().waitFor();

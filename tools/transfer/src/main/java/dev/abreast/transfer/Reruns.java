@@ -140,7 +140,9 @@ final class Reruns {
       if (looks == 1) {
         report.accept("Waiting for another import to finish");
       }
-      if (Standstill.of(() -> rivalsIn.apply(LoadRecord.readAll(client)), rivals)) { return LoadRecord.readAll(client); }
+      if (Standstill.of(() -> rivalsIn.apply(LoadRecord.readAll(client)), rivals)) {
+        return LoadRecord.readAll(client);
+      }
     }
   }
 
