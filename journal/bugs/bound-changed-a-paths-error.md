@@ -30,7 +30,7 @@ The search has no error that the listing lacks, and where the listing has none, 
 The second check starts from the text, so permissions and policies enter that form as they enter the one with no bound. Rewriting the planner's tree instead would have let a view and a commit disagree on which chains are searched.
 We did not let a failing path ask an `EXISTS` with the searched form. A view would keep something for that subquery for every path, and the rules that end a walk early would no longer see their condition.
 
-Two corners remain, each with a script among the known issues.
+Two corners remained in 0.9.2.
 A query whose text reads a claim has no searched form, so an error on a longer path of its bounded chain still fails it, or rejects a row inside a permission.
 Of two chains in one `MATCH` that could share an edge, only one can be searched. That is the one with no bound, or else the first that tests its steps.
 
@@ -50,14 +50,19 @@ The same tester then set a column's divisor to 0 for one revision. No step faile
 Now the searched form is used only if the least error's stage is no later than that of the last chain that it searches. A later error shows that no step has failed, so both forms have the same outcome, and a view that is still in the searched form agrees with a read. The oracle still searches after any error, and so checks that claim.
 Asking whether a step's test can fail at all would not have helped, since `r.open` and `10 / r.km > 1` both can.
 
-An error in the chain's own `MATCH` or before it still starts a search, since a step's error may hide behind it. That search can still end a group, which has a script among the known issues.
+An error in the chain's own `MATCH` or before it still starts a search, since a step's error may hide behind it.
 
 ## After 0.9.2
 A search that passes a limit [no longer ends its group](brief-error-of-a-step-ended-a-group.md). A searched form for queries that read a claim [was undone](bound-changed-a-permission.md).
 
 No rule for two bounded chains can close the other corner. On the script's graph, the query fails if only the first chain is unbounded, and gives a row if only the second is. With two bounds it must differ from one of those, so searching the second chain too would only move the difference.
 Nor can the unbounded spellings treat both chains alike by searching each for every path of the other, since the paths of an unbounded chain can't be listed.
-One rule would suit all three spellings: an error counts only for a match in which each chain is the shortest that avoids the other. It needs a search whose error waits for a second search, and it changes queries with no bound. We have not built it, and `queries/bound-changes-the-second-chains-error.js` shows the bug.
+One rule would suit all three spellings: an error counts only for a match in which each chain is the shortest that avoids the other. It needs a search whose error waits for a second search, and it changes queries with no bound. We have not built it.
+
+## Two chains: a refusal
+Only a chain whose tests can fail is searched now, so it no longer matters which of two is written first. If such a chain could share an edge with another that is searched, the query is refused in all its spellings.
+Refusing only when a step fails would have kept more queries working. But the spelling with no bound never meets the error on the longer path, so the spellings would still have differed.
+`ListedPathsTest.twoChainsThatCouldShareAnEdgeAreRefusedIfBothCanFail` and `ofTwoChainsTheOneThatCanFailIsSearched` check it.
 
 ## Test
 In `ListedPathsTest`, `aBoundThatNoPathReachesChangesNoError` and the seven tests after it. `SearchInCommitTest.aBoundChangesNoErrorWhereOnlyTheEndsMatter` has guards and statements.

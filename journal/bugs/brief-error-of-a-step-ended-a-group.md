@@ -22,6 +22,13 @@ We considered cheaper exact forms, such as a search for each path that fails. Ea
 The group is late while it tries the search. While one error lasts, a view doesn't notice that the search has become affordable, so a new read may then give rows. Its message says that a limit is the reason.
 A statement still gets `too_expensive`, and is refused either way.
 
-## What is left
+## A budget for the search
 The tester of this fix, a model, had 20 groups fail at once. Their searches filled the node's memory before any reached its limit on work, so groups were over 30 s late or ended, as on 0.9.2.
-A budget for the search in proportion to the listing's work might cure that, and has not been tried. `queries/brief-error-of-a-step-stalls-consoles.js` among the known issues shows it.
+
+An advance in the searched form may now take 65,536 steps, or 8 to 16 times the listing's work, and then gives way to the listing and its error.
+A view's measure of its listing may be old, or leave out the parts that it shares, while a read's is fresh. So the view tries again if the listing that follows a failed search earns a greater budget.
+My first version did so for any difference, and every failure cost two searches (131,758 steps in the test). The budget is now a power of two.
+A search that lacks an index keeps the general limit until the node has built it, since its scans are not its own work.
+
+`ListedPathsTest.aSearchTakesWorkInProportionToTheListing` and `aViewThatHasGrownSinceItOpenedSearchesAsFarAsARead` check both halves.
+The price is that a query whose search is dear now shows the error, with its doubt, where a search of millions of steps might have given rows.

@@ -3,14 +3,18 @@ package dev.abreast.view;
 import static dev.abreast.view.Roads.depot;
 import static dev.abreast.view.Roads.road;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
+import dev.abreast.model.Rows;
 import dev.abreast.model.Update;
 import dev.abreast.view.terms.ViewLimits;
 import java.util.ArrayDeque;
@@ -361,6 +365,84 @@ class ListedPathsTest {
       assertThat(read.failure()).isNull();
       assertThat(watched.catchUp().toMemberResult()).isEqualTo(read.toMemberResult());
     }
+  }
+
+  @Test
+  void aSearchTakesWorkInProportionToTheListing() {
+    Member query =
+        new Member(
+            "MATCH (:Depot {id: -1})-[r:ROAD*1..3 WHERE 2 / r.km > 0]->()-[:ROAD]->(c)"
+                + " RETURN DISTINCT 12 / c.docks");
+    try (Roads roads = new Roads(100, 0)) {
+      roads.commit(
+          setDocks(-1, 1), setDocks(-2, 1), setDocks(-3, 1), road(-1, -2, 1L), road(-2, -3, 1L));
+      Watched watched = roads.watch(query);
+      assertThat(watched.catchUp().rows()).hasSize(1);
+
+      roads.commit(road(-1, -2, 0L));
+      assertThat(watched.catchUp().failure())
+          .isEqualTo(new QueryError("division by zero").unsettled().failure())
+          .isEqualTo(roads.read(query).failure());
+      assertThat(watched.view.work()).isLessThan(100_000);
+
+      roads.commit(road(-1, -2, 1L));
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(12L));
+    }
+  }
+
+  @Test
+  void aViewThatHasGrownSinceItOpenedSearchesAsFarAsARead() {
+    Member query =
+        new Member(
+            "MATCH (:Depot {id: -1})-[r:ROAD*1..3 WHERE 2 / r.km > 0]->(b) RETURN count(DISTINCT b)");
+    try (Roads roads = new Roads(1, 0)) {
+      roads.commit(setDocks(-1, 1), setDocks(-2, 1), road(-1, -2, 1L));
+      Watched watched = roads.watch(query);
+      watched.catchUp();
+      int far = 60_000;
+      for (int id = 1; id <= far; id++) {
+        roads.commit(setDocks(id, 1), road(-1, id, 1L));
+        if (id % 100 == 0) {
+          watched.catchUp();
+        }
+      }
+
+      roads.commit(road(-2, 1, 0L));
+      assertThat(watched.catchUp().rows())
+          .containsExactly(List.of(far + 1L))
+          .isEqualTo(roads.read(query).rows());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,5", "2,''", "'',5"})
+  void twoChainsThatCouldShareAnEdgeAreRefusedIfBothCanFail(String first, String second) {
+    String query =
+        "MATCH ({id: 0})-[r*1..%s WHERE r.open]->()-[s*1..%s WHERE 2 / s.km > 0]->(z) RETURN DISTINCT z"
+            .formatted(first, second);
+    assertThatThrownBy(() -> Cypher.parse(new Member(query)))
+        .isInstanceOfSatisfying(
+            AbreastException.class,
+            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.UNSUPPORTED))
+        .hasMessageContaining("a MATCH of its own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-[r*1..2 WHERE r.km = 1]->(b)-[s*1..# WHERE 2 / s.km > 0]->(z {id: 3})",
+        "-[r*1..2]->(b)-[s*1..# WHERE 2 / s.km > 0]->(z {id: 3}) WHERE all(e IN r WHERE e.km = 1)",
+        "-[r*1..2 WHERE 2 / r.km > 1]->(b {id: 1}) MATCH (b)-[s*1..# WHERE 2 / s.km > 0]->(z {id: 3})"
+      })
+  void ofTwoChainsTheOneThatCanFailIsSearched(String chains) {
+    List<Commit> roads =
+        List.of(
+            Commit.of(setDocks(0, 1), setDocks(1, 1), setDocks(2, 1), setDocks(3, 1)),
+            Commit.of(road(0, 1, 1L), road(1, 3, 1L), road(1, 2, 2L), road(2, 3, 0L)));
+    String query = "MATCH ({id: 0})" + chains + " RETURN DISTINCT z.id";
+    var unbounded = ThreeWays.results(new Member(query.replace("#", "")), roads);
+    assertThat(unbounded).containsOnly(new Rows(List.of("z.id"), List.of(List.of(3L))));
+    assertThat(ThreeWays.results(new Member(query.replace("#", "5")), roads)).isEqualTo(unbounded);
   }
 
   private static Change setDocks(long id, long docks) {

@@ -50,8 +50,8 @@ final class Patterns {
   /** The chains that are too long to be written out as hops. */
   final Map<Variable, LongChain> longChains = new HashMap<>();
 
-  /** Whether any chain has a bound that lets its paths be listed. */
-  boolean hasShortChain;
+  /** Where the chains are written whose bounds let their paths be listed. */
+  final Map<Variable, Position> shortChains = new HashMap<>();
 
   /** Whether any pattern has a long chain, or a shortest or cheapest path. */
   boolean searches;
@@ -337,7 +337,9 @@ final class Patterns {
       } else if (detail != null) {
         addDetail(detail, edge, length != null);
       }
-      hasShortChain |= chosen == null && length != null && !isLong;
+      if (chosen == null && length != null && !isLong) {
+        shortChains.put(edge, Position.of(link));
+      }
       if (chosen == null && isLong) {
         longChains.put(
             edge, new LongChain(Position.of(link), checker.variable(null, Types.EDGE, link)));

@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
+import dev.abreast.cypher.ast.Search;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -95,34 +97,48 @@ final class Typing {
 
   /** False only if no row can make a condition fail. */
   boolean mayFail(Expr condition) {
+    return mayFail(condition, this::isElement);
+  }
+
+  /** The same for the tests of a chain's steps, whose variables hold vertices and edges. */
+  boolean mayFail(Search search) {
+    Predicate<Expr> isElement =
+        value ->
+            (value instanceof Variable part && search.roles().containsKey(part))
+                || isElement(value);
+    return search.tests().stream().anyMatch(test -> mayFail(test, isElement));
+  }
+
+  private static boolean mayFail(Expr condition, Predicate<Expr> isElement) {
+    Predicate<Expr> mayFail = part -> mayFail(part, isElement);
     return switch (condition) {
       case Expr.Literal _ -> false;
-      case Expr.HasLabel(var subject, _) -> !isElement(subject);
+      case Expr.HasLabel(var subject, _) -> !isElement.test(subject);
       case Expr.Binary(_, Expr.ListOf(var tests), _) when condition.equals(Forms.allOf(tests)) ->
-          tests.stream().anyMatch(this::mayFail);
+          tests.stream().anyMatch(mayFail);
       case Expr.Binary(var operator, var left, var right) ->
-          operator.canFail() || !isSafe(left) || !isSafe(right);
+          operator.canFail() || !isSafe(left, isElement) || !isSafe(right, isElement);
       case Expr.Unary(var operator, var operand) ->
-          operator == UnaryOperator.NOT ? mayFail(operand) : !isSafe(operand);
-      case Expr.And _, Expr.Or _ -> condition.children().stream().anyMatch(this::mayFail);
+          operator == UnaryOperator.NOT ? mayFail.test(operand) : !isSafe(operand, isElement);
+      case Expr.And _, Expr.Or _ -> condition.children().stream().anyMatch(mayFail);
       case Expr.Exists(var body) ->
           !body.clauses().stream()
               .allMatch(clause ->
                   clause instanceof Clause.Match match
                       && match.hops().stream().allMatch(hop -> hop.search() == null)
-                      && match.conditions().stream().noneMatch(this::mayFail));
+                      && match.conditions().stream().noneMatch(mayFail));
       default -> true;
     };
   }
 
   /** The opposite, for a value of any type. */
   boolean neverFails(Expr value) {
-    return isSafe(value) || !mayFail(value);
+    return isSafe(value, this::isElement) || !mayFail(value);
   }
 
-  private boolean isSafe(Expr value) {
+  private static boolean isSafe(Expr value, Predicate<Expr> isElement) {
     return value instanceof Expr.Property property
-        ? isElement(property.subject())
+        ? isElement.test(property.subject())
         : (value.children().isEmpty() && !(value instanceof Expr.Subquery));
   }
 
