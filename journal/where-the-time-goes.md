@@ -18,7 +18,7 @@ The machines were shared. Their hosts took 0.3 to 3.2 of each node's 8 cores, an
 | Phase | Took | Limit, and how we counted it | Half, 90%, last | Where the time went | Why the last were last |
 | --- | --- | --- | --- | --- | --- |
 | Load 22 GB of JSON | 388 s | 45 s, if the 360 s of its one applying thread were spread over 8 cores | the nodes apply the same log, and we did not time each | On each node one thread applied at 0.90 to 0.95 cores, and 3.8 to 6.5 cores were idle. Disks were busy 7 to 29% of the time | waiting for that one thread |
-| Restart all after `kill -9` | 70 s | 19 s: a voter's 35 s of loading spread over 8 cores, and the warm-up's 15 s. Reading 8 GB at an assumed 2 GB/s takes 4 s | 56, 70 and 70 s, of four nodes | One thread loaded the checkpoint for 28 to 51 s, with 6 cores idle and the disk under 20% busy. Then the warm-up took its full 15 s | the replica's one thread had 11 GB of files to load, against 8 |
+| Restart all after `kill -9` | 70 s | 19 s: a voter's 33 s of loading spread over 8 cores, and the warm-up's 15 s. Reading 8 GB at an assumed 2 GB/s takes 4 s | 56, 70 and 70 s, of four nodes | One thread loaded the checkpoint for 28 to 51 s, with 6 cores idle and the disk under 20% busy. Then the warm-up took its full 15 s | the replica's one thread had 11 GB of files to load, against 8 |
 | Connect 40,000 | 6.9 to 8.0 s, in four runs | about 4 s: the leader was busy on 4.7 of its 8 cores in the one sample that covers it | a first snapshot took 87 to 95 ms typically, and 263 to 366 ms for the slowest 1% | handshakes and first evaluations, with 3 cores idle on the leader | not measured. The generator lets only 256 consoles of each process wait at once |
 | 30,000 commits/s, no churn, 14 s | all taken | 7 ms for a push, a quorum's flush | 37 ms typical, 222 ms for the slowest 1% | not sampled | an acknowledgement alone took 34 and 160 ms |
 | 20,000 commits/s, churn | all taken | the same | 47 ms, and 547 ms | The leader computed on 5.3 cores, and its threads waited 5.9 cores' worth for one | the commit's own way: 52 and 553 ms to its acknowledgement |
