@@ -2,7 +2,7 @@
 # Runs jobs side by side, each on cores of its own and with a log of its own. ./test reads this file.
 
 logs=target/test-logs
-declare -A cores_of=() command_of=() cores_held=() name_of=() began=()
+declare -A cores_of=() pool_of=() command_of=() cores_held=() name_of=() began=()
 all_jobs=()
 failed_jobs=()
 # How JUnit, Vitest, the audit and the scripts of the known issues begin to tell of a failure.
@@ -16,12 +16,28 @@ done
 gibibytes=$(awk '/^MemTotal/ { print int($2 / 2^20) }' /proc/meminfo)
 free_cores=("${free_cores[@]:0:(gibibytes > 4 ? gibibytes / 2 : 2)}")
 machine_cores=${#free_cores[@]}
+# The same cores, as they are handed out a second time to the jobs with a low priority.
+# shellcheck disable=SC2034 # it is read through its name
+idle_cores=("${free_cores[@]}")
 
 # job NAME CORES COMMAND declares a job. On a machine with fewer cores, it gets all of them.
 job() {
   all_jobs+=("$1")
   cores_of[$1]=$(($2 < machine_cores ? $2 : machine_cores))
   command_of[$1]=$3
+  pool_of[$1]=free_cores
+}
+
+# low_priority NAME... has jobs that only compute use the time that the others leave idle, if there is memory for both.
+low_priority() {
+  local name
+  ((gibibytes >= 3 * machine_cores)) || return 0
+  for name; do pool_of[$name]=idle_cores; done
+}
+
+has_cores() {
+  local -n pool=${pool_of[$1]}
+  [ "${cores_of[$1]}" -le ${#pool[@]} ]
 }
 
 say() { printf '%2d:%02d %s\n' $((SECONDS / 60)) $((SECONDS % 60)) "$*"; }
@@ -41,13 +57,15 @@ run_logged() {
 }
 
 start_job() {
-  local cores=("${free_cores[@]:0:${cores_of[$1]}}") list
-  free_cores=("${free_cores[@]:${#cores[@]}}")
+  local -n pool=${pool_of[$1]}
+  local cores=("${pool[@]:0:${cores_of[$1]}}") list
+  pool=("${pool[@]:${#cores[@]}}")
   list=$(IFS=, && echo "${cores[*]}")
   # Job control gives it a process group, and leaves it the signals that tests send.
   set -m
   (
     taskset -cp "$list" $BASHPID >/dev/null
+    [ "${pool_of[$1]}" = free_cores ] || renice --priority 8 $BASHPID >/dev/null || true
     set +m
     run_logged "$1"
   ) </dev/null &
@@ -64,7 +82,9 @@ finish_job() {
   local name=${name_of[$pid]} cores
   unset "name_of[$pid]"
   read -ra cores <<<"${cores_held[$name]}"
-  free_cores+=("${cores[@]}")
+  # shellcheck disable=SC2178 # it names an array
+  local -n pool=${pool_of[$name]}
+  pool+=("${cores[@]}")
   local log=$logs/$name.log seconds=$((SECONDS - ${began[$name]}))
   if [ $status = 0 ]; then
     say "passed  $name in $seconds s"
@@ -81,7 +101,7 @@ run_jobs() {
   local waiting=("$@") index pid
   while [ $((${#waiting[@]} + ${#name_of[@]})) -gt 0 ]; do
     for index in "${!waiting[@]}"; do
-      if [ "${cores_of[${waiting[index]}]}" -le ${#free_cores[@]} ]; then
+      if has_cores "${waiting[index]}"; then
         start_job "${waiting[index]}"
         unset "waiting[index]"
       fi

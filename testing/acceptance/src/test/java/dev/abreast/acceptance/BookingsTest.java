@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
  * be what the naive evaluator gives for their commits one at a time, in an order that real time
  * allows.
  */
+@Serial
 final class BookingsTest extends InShell {
   private static final int DISPATCHERS = 12;
   private static final int ATTEMPTS_BETWEEN_FAULTS = 400;

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** The protocol as a program with no client library sees it, on three voters and a replica. */
+@Serial
 class ClientPortTest {
   private static final int VOTER = Shell.freePorts();
   private static final int REPLICA = VOTER + 9;

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Clients that together send, or leave unread, more than the node's 1 GiB could hold. */
+@Serial
 class CrowdTest extends InShell {
   private static final int CLIENTS = 80;
   private static final String NOTES =

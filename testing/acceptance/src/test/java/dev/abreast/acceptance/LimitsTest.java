@@ -12,15 +12,12 @@ import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
 
 /**
  * The manual's limits, one at a time, on a node with a heap of 256 MiB. A request at a limit is
  * served, one past it gets its error, and the node goes on. Requests have ' in place of ".
  */
-@Execution(ExecutionMode.CONCURRENT)
 class LimitsTest extends InShell {
   private static final int MIB = 1 << 20;
   private static final String OK = "ok";

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The page that every node serves, and the notices that it shares with the commands. */
+@Serial
 class NodePageTest extends WithTenants {
   private static final Path BROWSER = Shell.ROOT.resolve("clients/js/browser");
   private static final String NOTICE = "no vertex has the label `Lod`; the nearest is `Load`";

@@ -12,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that an operator handles one by one, and what they say of slips. */
+@Serial
 class OperatorTest extends InShell {
   /** A voter's folder knows its own address. */
   private static final List<String> GROWN =
