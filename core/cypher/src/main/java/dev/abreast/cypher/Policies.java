@@ -2,6 +2,7 @@ package dev.abreast.cypher;
 
 import dev.abreast.cypher.check.Checker;
 import dev.abreast.cypher.syntax.Syntax;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
@@ -86,7 +87,7 @@ public final class Policies {
     Map<String, String> types = new TreeMap<>();
     for (Definition definition : definitions) {
       if (definition
-          instanceof Definition.Policy(boolean isOfEdges, String subject, String visible)) {
+          instanceof Definition.Policy(boolean isOfEdges, String subject, String visible, _)) {
         (isOfEdges ? types : labels)
             .merge(subject, visible, (a, b) -> "(" + a + "\n) AND (" + b + "\n)");
       }
@@ -95,12 +96,17 @@ public final class Policies {
   }
 
   /**
-   * Checks a policy's condition.
+   * Checks a policy's conditions.
    *
-   * @throws dev.abreast.model.AbreastException as for a faulty query
+   * @throws AbreastException as for a faulty query
    */
   public static void check(Definition.Policy policy) {
     Checker.checkPolicy(Syntax.parseCondition(policy.visible()), policy.isOfEdges());
+    try {
+      Checker.checkPolicy(Syntax.parseCondition(policy.writeCondition()), policy.isOfEdges());
+    } catch (AbreastException e) {
+      throw new AbreastException(e.code(), "writable: " + e.failure().message());
+    }
   }
 
   public SortedMap<String, String> labels() {

@@ -2,6 +2,7 @@ package dev.abreast.model;
 
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a name stands for. Parameters that a definition gives are fixed: no caller overrides them.
@@ -15,11 +16,30 @@ public sealed interface Definition {
     return Map.of();
   }
 
+  /**
+   * Whether it is marked {@code "sees": "all"}. No policy then applies to what it reads or writes,
+   * and it needs none.
+   */
+  default boolean seesAll() {
+    return false;
+  }
+
+  /** A query or a write with that mark. A policy stays as it is. */
+  default Definition marked() {
+    return this;
+  }
+
   /** A named query. */
-  record Query(Member member, boolean allowsConsoles, Map<String, DeclaredType> types)
+  record Query(
+      Member member, boolean allowsConsoles, Map<String, DeclaredType> types, boolean seesAll)
       implements Definition {
     public Query(Member member, boolean allowsConsoles) {
-      this(member, allowsConsoles, Map.of());
+      this(member, allowsConsoles, Map.of(), false);
+    }
+
+    @Override
+    public Query marked() {
+      return new Query(member, allowsConsoles, types, true);
     }
   }
 
@@ -34,26 +54,57 @@ public sealed interface Definition {
       boolean allowsConsoles,
       Set<Integer> seeingAll,
       Map<Integer, String> messages,
-      Map<String, DeclaredType> types)
+      Map<String, DeclaredType> types,
+      boolean seesAll)
       implements Definition {
     public Write(Commit commit, boolean allowsConsoles) {
-      this(commit, allowsConsoles, Set.of(), Map.of(), Map.of());
+      this(commit, allowsConsoles, Set.of(), Map.of(), Map.of(), false);
     }
 
+    @Override
+    public Write marked() {
+      return new Write(commit, allowsConsoles, seeingAll, messages, types, true);
+    }
+
+    /** Whether one guard has a mark of its own. */
     public boolean seesAll(int guard) {
       return seeingAll.contains(guard);
     }
   }
 
   /**
-   * Which vertices of a label, or edges of a type, a console may see.
+   * Which vertices of a label, or edges of a type, a console may see and write.
    *
    * @param subject the label or the type
    * @param visible a Cypher condition on {@code this} and {@code $auth}
+   * @param writable another such condition, or {@link #AS_VISIBLE}. It is null in a file that gives
+   *     none, and in a policy that was stored below feature level 11, which checks no writes
    */
-  record Policy(boolean isOfEdges, String subject, String visible) implements Definition {
+  record Policy(boolean isOfEdges, String subject, String visible, @Nullable String writable)
+      implements Definition {
     /** The condition of what all may see. */
     public static final String PUBLIC = "true";
+
+    /** Stands for the condition of {@code visible}. It is no valid condition itself. */
+    public static final String AS_VISIBLE = "visible";
+
+    /** One that checks no writes. */
+    public Policy(boolean isOfEdges, String subject, String visible) {
+      this(isOfEdges, subject, visible, null);
+    }
+
+    /** The policy as it is stored from feature level 11 on, where it checks writes. */
+    public Policy restated() {
+      return writable == null ? new Policy(isOfEdges, subject, visible, AS_VISIBLE) : this;
+    }
+
+    /** What an element must pass before and after a console writes it. */
+    public String writeCondition() {
+      if (writable == null) {
+        return PUBLIC;
+      }
+      return writable.equals(AS_VISIBLE) ? visible : writable;
+    }
 
     @Override
     public boolean allowsConsoles() {

@@ -120,6 +120,11 @@ final class CommitReader {
       return;
     }
     in.once(notes.seeingAll.add(index));
+    readMark(in);
+  }
+
+  /** Reads the value of a field {@code sees}. */
+  static void readMark(JsonInput in) {
     if (!in.string().equals("all")) {
       throw in.mustBe("\"all\"");
     }

@@ -61,6 +61,9 @@ public final class DefinitionJson {
               .forEach((param, type) -> out.writeStringProperty(param, type.toString()));
           out.writeEndObject();
         }
+        if (definition.seesAll()) {
+          out.writeStringProperty("sees", "all");
+        }
         out.writeBooleanProperty("console", definition.allowsConsoles()).writeEndObject();
       });
       out.writeEndObject();
@@ -69,12 +72,23 @@ public final class DefinitionJson {
 
   private static void write(JsonGenerator out, Definition.Policy policy) {
     out.writeStringProperty(policy.isOfEdges() ? "type" : "label", policy.subject());
-    if (policy.visible().equals(Definition.Policy.PUBLIC)) {
-      out.writeBooleanProperty("visible", true);
-    } else {
-      out.writeStringProperty("visible", policy.visible());
+    writeCondition(out, "visible", policy.visible());
+    if (policy.writable() != null) {
+      writeCondition(out, "writable", policy.writable());
     }
     out.writeEndObject();
+  }
+
+  private static void writeCondition(JsonGenerator out, String field, String condition) {
+    if (condition.equals(Definition.Policy.PUBLIC)) {
+      out.writeBooleanProperty(field, true);
+    } else {
+      out.writeStringProperty(field, condition);
+    }
+  }
+
+  private static String condition(JsonInput in) {
+    return in.token().isBoolean() ? String.valueOf(in.bool()) : in.string();
   }
 
   private static @Nullable Definition read(JsonInput in) {
@@ -92,6 +106,7 @@ public final class DefinitionJson {
     Map<String, DeclaredType> types = Map.of();
     String subject = null;
     String visible = null;
+    String writable = null;
     for (String name; (name = in.nextField()) != null; ) {
       in.once(given.add(name));
       switch (name) {
@@ -102,22 +117,26 @@ public final class DefinitionJson {
         case "do" -> CommitReader.changes(in, changes::add);
         case "console" -> console = in.bool();
         case "label", "type" -> subject = in.name();
-        case "visible" ->
-            visible = in.token().isBoolean() ? String.valueOf(in.bool()) : in.string();
+        case "visible" -> visible = condition(in);
+        case "writable" -> writable = condition(in);
+        case "sees" -> CommitReader.readMark(in);
         default ->
-            throw in.unknownField("query, params, types, if, do, console, label, type and visible");
+            throw in.unknownField(
+                "query, params, types, if, do, console, sees, label, type, visible and writable");
       }
     }
     in.checkName(in.fieldName());
-    if (subject != null || visible != null) {
-      if (subject == null || visible == null || given.size() > 2) {
+    if (subject != null || visible != null || writable != null) {
+      if (subject == null || visible == null || given.size() > (writable == null ? 2 : 3)) {
         throw in.bad(
-            "is a policy, so it needs \"visible\", either \"label\" or \"type\", and nothing else");
+            "is a policy, so it needs \"visible\", either \"label\" or \"type\", and nothing else but \"writable\"");
       }
-      return new Definition.Policy(given.contains("type"), subject, visible);
+      return new Definition.Policy(given.contains("type"), subject, visible, writable);
     }
+    boolean seesAll = given.contains("sees");
     if (query != null && !given.contains("if") && !given.contains("do")) {
-      return new Definition.Query(new Member(query, params), console == null || console, types);
+      return new Definition.Query(
+          new Member(query, params), console == null || console, types, seesAll);
     }
     if (query != null || given.contains("params") || !given.contains("do")) {
       throw in.bad("needs either \"query\", with any \"params\", or \"do\", with any \"if\"");
@@ -127,7 +146,8 @@ public final class DefinitionJson {
         console != null && console,
         Set.copyOf(notes.seeingAll()),
         Map.copyOf(notes.messages()),
-        types);
+        types,
+        seesAll);
   }
 
   private static DeclaredType type(JsonInput in) {

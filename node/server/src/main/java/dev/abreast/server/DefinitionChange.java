@@ -8,6 +8,7 @@ import dev.abreast.graph.FeatureLevel;
 import dev.abreast.live.terms.Fitness;
 import dev.abreast.model.Definition;
 import dev.abreast.server.DefinitionEndpoints.Mode;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,14 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
   /** The commit, with no condition yet. */
   byte[] encode() {
     return CommitCodec.defining(given, mode == Mode.REPLACE);
+  }
+
+  /** The same with policies that check writes. A restore keeps each as its backup has it. */
+  DefinitionChange restated() {
+    Map<String, @Nullable Definition> restated = new LinkedHashMap<>(given);
+    restated.replaceAll((_, definition) ->
+        definition instanceof Definition.Policy policy ? policy.restated() : definition);
+    return mode == Mode.RESTORE ? this : new DefinitionChange(restated, mode);
   }
 
   /** The lowest level at which every node can read and obey these definitions. */
@@ -41,6 +50,8 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
 
   private static FeatureLevel levelOf(Definition definition) {
     return switch (definition) {
+      case Definition _ when definition.seesAll() -> FeatureLevel.ELEVEN;
+      case Definition.Policy policy when policy.writable() != null -> FeatureLevel.ELEVEN;
       case Definition _ when SearchCalls.areIn(definition) -> FeatureLevel.EIGHT;
       case Definition typed when !typed.types().isEmpty() -> FeatureLevel.EIGHT;
       case Definition.Write write when !write.messages().isEmpty() -> FeatureLevel.EIGHT;

@@ -137,7 +137,7 @@ public final class DefinitionRules {
   private static void requireOnePolicyEach(Map<String, Definition> all) {
     Map<List<Object>, String> names = new HashMap<>();
     all.forEach((name, definition) -> {
-      if (definition instanceof Definition.Policy(boolean isOfEdges, String subject, _)
+      if (definition instanceof Definition.Policy(boolean isOfEdges, String subject, _, _)
           && names.putIfAbsent(List.of(isOfEdges, subject), name) != null) {
         throw refusal(
             name,
@@ -148,7 +148,7 @@ public final class DefinitionRules {
   }
 
   private static void requirePermissionsFirst(String name, Definition definition) {
-    if (definition instanceof Definition.Write(var commit, _, var seeingAll, _, _)
+    if (definition instanceof Definition.Write(var commit, _, var seeingAll, _, _, _)
         && !seeingAll.isEmpty()
         && Collections.min(seeingAll) + seeingAll.size() < commit.guards().size()) {
       throw refusal(

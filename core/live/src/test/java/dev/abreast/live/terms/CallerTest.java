@@ -19,7 +19,8 @@ final class CallerTest {
       new Definition.Query(
           new Member("RETURN $end"),
           true,
-          Map.of("end", DeclaredType.parse("FLOAT | LIST<LIST<FLOAT>> | MAP")));
+          Map.of("end", DeclaredType.parse("FLOAT | LIST<LIST<FLOAT>> | MAP")),
+          false);
 
   /** It compares with nothing, so it would pass a guard as a value of another type does. */
   @Test
