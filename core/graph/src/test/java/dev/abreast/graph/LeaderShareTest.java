@@ -30,12 +30,12 @@ final class LeaderShareTest {
   @AutoClose private final PlayedLeader leader = new PlayedLeader(1, FeatureLevel.NEWEST);
 
   @Test
-  void tryingAVeiledStatementAgainDoesNotLengthenTheWait() {
-    String veiled =
+  void tryingAStatementAgainDoesNotLengthenTheWait() {
+    String statement =
         "MATCH (u:User {id: $auth.sub, carrier: $carrier}) WITH u WHERE true UNWIND range(1, 20000) AS a RETURN count(a)";
     Commit commit =
         Commit.of(
-            new Change.Cypher(new Member(veiled, Map.of("auth.sub", "ann", "carrier", "bolt"))));
+            new Change.Cypher(new Member(statement, Map.of("auth.sub", "ann", "carrier", "bolt"))));
     var _ = decide("ann", Commit.of(cypher("CREATE (:User {id: 'ann', carrier: 'bolt'})")));
     var _ = decide("ann", COSTLY);
     long waitMillis = waitOf(decide("ann", commit));

@@ -4,8 +4,6 @@ import dev.abreast.cypher.value.PathValue;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.function.DoubleSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,20 +19,10 @@ public final class Budget {
   /** A text takes at least a tick for this many bytes of UTF-8. */
   static final int TEXT_BYTES_PER_TICK = 3 * CHARS_PER_TICK;
 
-  /** The most memory that veiled work gets on top, as a share of the limit. */
-  private static final double SLACK_OF_MEMORY = 0.125;
-
-  private final long mostBytes;
   private long limitTicks;
   private long ticks;
   private long bytesLeft;
   private boolean lacksMemory;
-  private DoubleSupplier slack = () -> 0;
-
-  // What veiled work has taken that doesn't count towards the limits.
-
-  private long excusedTicks;
-  private long excusedBytes;
 
   /** The budget has run out. This is routine, so it carries no stack trace. */
   public static final class Exhausted extends RuntimeException {
@@ -51,7 +39,7 @@ public final class Budget {
   }
 
   public Budget(long steps, long bytes) {
-    mostBytes = bytes;
+
     bytesLeft = bytes;
     limitTicks = steps * TICKS_PER_STEP;
   }
@@ -79,39 +67,8 @@ public final class Budget {
     }
   }
 
-  /** Sets the source of the share of the limit that {@link #veiled} excuses. It is asked once. */
-  public void drawSlackFrom(DoubleSupplier source) {
-    slack = source;
-  }
-
-  /**
-   * Runs work whose amount the caller must not learn. Such work counts towards the limits only once
-   * it has used up the slack, whose size the caller doesn't know.
-   */
-  <T extends @Nullable Object> T veiled(Supplier<T> work) {
-    double share = slack.getAsDouble();
-    slack = () -> share;
-    long spareTicks = Math.max(0, (long) (share * limitTicks) - excusedTicks);
-    long spareBytes =
-        Math.min((long) (share * SLACK_OF_MEMORY * mostBytes), Long.MAX_VALUE - mostBytes)
-            - excusedBytes;
-    long ticksBefore = ticks;
-    long bytesBefore = bytesLeft;
-    ticks -= spareTicks;
-    bytesLeft += spareBytes;
-    try {
-      return work.get();
-    } finally {
-      excusedTicks += spareTicks - Math.max(0, ticksBefore - ticks);
-      excusedBytes += spareBytes - Math.max(0, bytesLeft - bytesBefore);
-      ticks = Math.max(ticks, ticksBefore);
-      bytesLeft = Math.min(bytesLeft, bytesBefore);
-    }
-  }
-
-  /** All the steps that were taken, with those that were excused. */
   public long spent() {
-    return (Math.min(ticks, limitTicks) + excusedTicks) / TICKS_PER_STEP;
+    return Math.min(ticks, limitTicks) / TICKS_PER_STEP;
   }
 
   long left() {

@@ -4,7 +4,6 @@ import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Forms;
-import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * @param between the clauses from the one to the other, which each take a row at a time
  * @param key what the rows of one match are sorted by first, if anything
  * @param isOrdered whether an ORDER BY tells those rows apart
- * @param mayHide whether a permission may come after the match
  * @param premises those of the {@link Risks} that can be tried once, before the match
  * @param risks the others
  * @param labels those of the vertices, unless the work must not tell of their values
@@ -34,13 +32,12 @@ record Limit(
     @Nullable Expr key,
     boolean descends,
     boolean isOrdered,
-    boolean mayHide,
     List<Expr> premises,
     List<Expr> risks,
     Map<Variable, String> labels,
     boolean isOpen) {
   /** The one that follows a match, or null. */
-  static @Nullable Limit after(Clause.Match match, List<Clause> later, boolean readsClaims) {
+  static @Nullable Limit after(Clause.Match match, List<Clause> later) {
     List<Clause> between =
         later.stream()
             .takeWhile(each -> !(each instanceof Clause.Slice || each instanceof Clause.Aggregate))
@@ -54,26 +51,18 @@ record Limit(
     List<SortKey> order =
         slice.order().stream().filter(each -> errors.varies(each.variable())).toList();
     Expr key = order.isEmpty() ? null : valueOf(order.getFirst().variable(), between);
-    // A permission may come after the match, and the work would then tell of hidden values.
-    boolean mayHide = readsClaims && !between.stream().allMatch(Clause.Let.class::isInstance);
-    boolean hasKey = key != null && !(mayHide && key instanceof Expr.Property);
-    Predicate<Expr> isPremise =
-        part ->
-            !errors.varies(part)
-                && !isCostly(part)
-                && (!readsClaims || Parts.freeVariables(part).isEmpty());
+    Predicate<Expr> isPremise = part -> !errors.varies(part) && !isCostly(part);
     Risks risks = errors.risks();
     List<Expr> parts = risks.parts.stream().map(new Inlining(between)::apply).toList();
     return new Limit(
         between,
         slice,
-        hasKey ? key : null,
-        hasKey && order.getFirst().order().descends(),
+        key,
+        key != null && order.getFirst().order().descends(),
         !order.stream().allMatch(each -> each.order().isTotal()),
-        mayHide,
         parts.stream().filter(isPremise).toList(),
         parts.stream().filter(isPremise.negate()).toList(),
-        readsClaims || risks.hasBarrier ? Map.of() : risks.labels,
+        risks.hasBarrier ? Map.of() : risks.labels,
         risks.isOpen);
   }
 

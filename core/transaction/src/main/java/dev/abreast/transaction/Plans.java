@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** How each pattern and filter of one query is to run. That follows from its text alone. */
 final class Plans {
   final Counting counting = new Counting();
-  final Veil veil = new Veil();
 
   private final Edition edition;
   private final Query query;
@@ -107,9 +106,7 @@ final class Plans {
         plan(clauses.get(i));
       }
       List<Clause> later = clauses.subList(next, end);
-      if (clauses.get(i) instanceof Clause.Match match && readsClaims()) {
-        veil.addLater(match, later);
-      }
+
       counting.add(clauses.get(i), later, isCounted);
       if (clauses.get(i) instanceof Clause.Match match
           && later.stream().allMatch(Plans::keepsSomeRow)
@@ -117,10 +114,6 @@ final class Plans {
         decidingMatches.put(block, match);
       }
     }
-  }
-
-  private boolean readsClaims() {
-    return query.parameterNames().stream().anyMatch(Query::isClaim);
   }
 
   /** Whether it gives rows for one row just if it does for many. */
@@ -142,7 +135,7 @@ final class Plans {
       return;
     }
     List<Clause> later = clauses.subList(1, clauses.size());
-    Limit limit = Limit.after(match, later, readsClaims());
+    Limit limit = Limit.after(match, later);
     List<List<Move>> written = MoveOrder.plansOf(match, limit, edition);
     Narrowing narrow = Narrowing.of(match, written.getFirst(), later, edition);
     if (narrow == null) {
@@ -160,7 +153,7 @@ final class Plans {
 
   private void adopt(Clause.Match match, List<List<Move>> ways, @Nullable Limit limit) {
     plans.put(match, ways);
-    veil.add(match.barrier(), ways.getFirst());
+
     plansOf(match).stream().skip(1).map(Move::indexesOf).forEach(rivalIndexes::addAll);
     for (Move move : plansOf(match).getFirst()) {
       indexes.addAll(Move.indexesOf(List.of(move)));

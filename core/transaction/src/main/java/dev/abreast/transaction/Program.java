@@ -19,7 +19,6 @@ public final class Program {
   final List<Data.Index> indexes;
 
   final List<Data.Index> rivalIndexes;
-  final Veil veil;
 
   /** How many of its writes are a DELETE, or a loop with one. */
   final int deletes;
@@ -40,7 +39,7 @@ public final class Program {
     Plans plans = new Plans(checked, edition);
     indexes = List.copyOf(plans.indexes());
     rivalIndexes = List.copyOf(plans.rivalIndexes());
-    veil = plans.veil;
+
     Clauses compiler = new Clauses(plans, edition);
     List<Clause> clauses = query.shape().clauses();
     parts = new Part[checked.writes().size()];
@@ -61,7 +60,7 @@ public final class Program {
     this.query = query;
     indexes = compiled.indexes;
     rivalIndexes = compiled.rivalIndexes;
-    veil = compiled.veil;
+
     deletes = compiled.deletes;
     parts = compiled.parts;
     ending = compiled.ending;

@@ -52,7 +52,7 @@ final class Programs {
         source.edition() == Edition.NEWEST && source.policies() == null && !source.isSearchedForm();
     Template template = mayShare ? Template.of(source.text()) : null;
     if (template == null) {
-      return new Program(source.checkForCommit(), source.edition());
+      return new Program(source.check(), source.edition());
     }
     Source general = new Source(template.text(), null, source.mayWrite(), source.edition());
     Optional<Program> shared = byTemplate.get(general);
@@ -60,7 +60,7 @@ final class Programs {
       Program program = shared.get();
       return new Program(program, new Filled(program.query, template.values(), source));
     }
-    WritingQuery checked = source.checkForCommit();
+    WritingQuery checked = source.check();
     Program own = new Program(checked, source.edition());
     if (shared == null && seen.get(general) == null) {
       seen.put(general, true, general.text().length());
@@ -72,18 +72,14 @@ final class Programs {
 
   private static Optional<Program> ifAlike(Source template, WritingQuery example) {
     try {
-      WritingQuery checked = template.checkForCommit();
+      WritingQuery checked = template.check();
       Query one = checked.reads();
       Query other = example.reads();
       boolean isAlike =
           one.shape().equals(other.shape())
               && checked.writes().equals(example.writes())
               && checked.writes().stream().noneMatch(step -> picksSubjectByValue(step.write()))
-              && one.columns().equals(other.columns())
-              // A permission trusts a literal further than a parameter.
-              && one.parameterNames().stream().noneMatch(Query::isClaim)
-              && one.objection() == null
-              && other.objection() == null;
+              && one.columns().equals(other.columns());
       return isAlike ? Optional.of(new Program(checked, template.edition())) : Optional.empty();
     } catch (AbreastException _) {
       return Optional.empty();
@@ -155,7 +151,7 @@ final class Programs {
         return template.arguments(all);
       } catch (AbreastException _) {
         // The error has to point into the text that was sent.
-        return source.checkForCommit().reads().arguments(parameters);
+        return source.check().reads().arguments(parameters);
       }
     }
   }

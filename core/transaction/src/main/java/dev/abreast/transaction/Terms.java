@@ -56,7 +56,7 @@ final class Terms {
       case Expr.Call(var function, var arguments) -> call(function, of(arguments));
       case Expr.And(var operands) -> junction(false, tests(operands));
       case Expr.Or(var operands) -> junction(true, tests(operands));
-      case Expr.Handled handled -> handled(handled);
+
       case Expr.Tentative tentative -> tentative(tentative);
       case Expr.Coalesce(var operands) -> coalesce(of(operands));
       case Expr.Case choice -> choice(choice);
@@ -179,11 +179,6 @@ final class Terms {
       run.budget.tick(1);
       return Logic.tentative(() -> test.eval(run, row), () -> fallback.eval(run, row));
     };
-  }
-
-  private Term handled(Expr.Handled handled) {
-    Term test = test(handled.test());
-    return (run, row) -> handled.handling().truth(() -> test.eval(run, row));
   }
 
   private static Term coalesce(Term[] operands) {

@@ -111,18 +111,14 @@ public final class Transaction {
   /**
    * Plans a query, which must come before the commit's first change.
    *
-   * @param wantsNoRow whether it is that of a {@code none} guard
    * @param indexes is told of each index that would serve, now or once a query runs, and may make
    *     the data have it
    */
-  public Program prepare(
-      Member member, boolean mayWrite, boolean wantsNoRow, Consumer<Data.Index> indexes) {
+  public Program prepare(Member member, boolean mayWrite, Consumer<Data.Index> indexes) {
     budget.charge((long) STEPS_PER_CHAR * member.query().length());
     reader.onWanted = indexes;
 
-    boolean isStrict = wantsNoRow && edition.atLeast(Edition.SIXTH);
-    Program program =
-        programOf(new Cypher.Source(isStrict ? strictly(member) : member, mayWrite, edition));
+    Program program = programOf(new Cypher.Source(member, mayWrite, edition));
     for (int i = 0; i < program.indexes.size(); i++) {
       indexes.accept(program.indexes.get(i));
       reader.follow(program.indexes.get(i));
@@ -146,12 +142,6 @@ public final class Transaction {
 
   /** Why a guard doesn't hold, or null if it does. The reason quotes no data. */
   public @Nullable String check(Guard.ByQuery guard, Program prepared) {
-    return prepared.veil.isNeeded(reader)
-        ? budget.<@Nullable String>veiled(() -> runGuard(guard, prepared))
-        : runGuard(guard, prepared);
-  }
-
-  private @Nullable String runGuard(Guard.ByQuery guard, Program prepared) {
     Run run = new Run(prepared, guard.query().params(), this);
     try {
       List<Row> rows = guard instanceof Guard.Unchanged ? prepared.rows(run) : List.of();
@@ -167,18 +157,9 @@ public final class Transaction {
     }
   }
 
-  /** The query of a {@code none} guard as it has to run: see {@link Cypher#strictly}. */
-  public static Member strictly(Member query) {
-    return query.params().keySet().stream().anyMatch(Query::isClaim)
-        ? new Member(Cypher.strictly(query.query()), query.params())
-        : query;
-  }
-
   /** Why a guard whose query has failed just doesn't hold, or null if its caller gets the error. */
   public static @Nullable String objection(Guard.ByQuery guard, Failure error) {
-    if (error.equals(QueryError.DOUBT.failure())) {
-      return error.message();
-    }
+
     return error.code() == ErrorCode.QUERY_FAILED && Policies.isMarked(guard)
         ? "the query fails on the data"
         : null;
@@ -199,12 +180,6 @@ public final class Transaction {
 
   /** Runs a statement, and returns what its RETURN gives. */
   public Rows run(Member statement, Program prepared) {
-    return prepared.veil.isNeeded(reader)
-        ? budget.veiled(() -> runStatement(statement, prepared))
-        : runStatement(statement, prepared);
-  }
-
-  private Rows runStatement(Member statement, Program prepared) {
     Run run = new Run(prepared, statement.params(), this);
     try {
       List<Row> rows = prepared.run(run, new Writes(run, Policies.parameterOf(statement)));

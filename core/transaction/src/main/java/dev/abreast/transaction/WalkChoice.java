@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts a {@link Move.Walk} in the place of a scan or a lookup, where a range or a {@link Limit}
  * spares it some of their vertices. It goes by no value of a vertex that may be hidden, except as a
- * permission does.
+ * policy does.
  */
 final class WalkChoice {
   private static final int MOST_GROUPS = 3;
@@ -61,8 +61,6 @@ final class WalkChoice {
   /** Notes what a condition says of one of the node's properties. */
   void add(Expr condition) {
     switch (Exemption.forOthers(condition)) {
-      case Expr.Binary(_, Expr.ListOf(var tests), _) when condition.equals(Forms.allOf(tests)) ->
-          addAll(condition, tests);
       case Expr.Binary(var operator, var left, var right) when SWAPPED.containsKey(operator) -> {
         add(condition, left, operator, right);
         add(condition, right, SWAPPED.get(operator), left);
@@ -76,7 +74,7 @@ final class WalkChoice {
           case IS_NULL -> add(condition, operand, BinaryOperator.EQUAL, null);
           case IS_NOT_NULL -> {
             // Such a walk goes by the values, and its work would tell which of them are equal.
-            if (!limit.mayHide() && !barrier.hides(node.variable())) {
+            if (!barrier.hides(node.variable())) {
               add(condition, operand, null, new Expr.Literal(true));
             }
           }
@@ -90,30 +88,13 @@ final class WalkChoice {
     }
   }
 
-  /** Any one of them may be the permission, so an index answers all or none. */
-  private void addAll(Expr condition, List<Expr> tests) {
-    if (groups.isEmpty() && tests.stream().allMatch(Forms::isEquality)) {
-      for (Expr test : tests) {
-        List<Expr> sides = test.children();
-        add(condition, sides.getFirst(), BinaryOperator.EQUAL, sides.getLast());
-        add(condition, sides.getLast(), BinaryOperator.EQUAL, sides.getFirst());
-      }
-      needsGroups = !tests.isEmpty() && groups.size() == tests.size();
-      if (!needsGroups) {
-        groups.clear();
-        grouped.clear();
-      }
-    }
-  }
-
   private void add(
       Expr condition, Expr sought, @Nullable BinaryOperator operator, @Nullable Expr value) {
     if (sought instanceof Expr.Property(Variable subject, String name)
         && subject.equals(node.variable())
         && (value == null || isKnown.test(value))
         && (name.equals(Entities.ID)
-            || !barrier.hides(subject)
-            || barrier.finds(condition, subject)
+            || barrier.allowsIndex(condition, subject)
             || (findsOnlyAllowed
                 && operator == BinaryOperator.EQUAL
                 && !groups.containsKey(name)))) {
@@ -182,7 +163,7 @@ final class WalkChoice {
   private boolean findsHidden(Move.@Nullable Seek seek) {
     return seek != null
         && findsOnlyAllowed
-        && !barrier.finds(requireNonNull(grouped.get(seek.index().property())), node.variable());
+        && !barrier.leads(requireNonNull(grouped.get(seek.index().property())));
   }
 
   /** Whether a walk could tell that the rows which it leaves out do not fail. */

@@ -4,17 +4,13 @@ import static dev.abreast.view.Roads.depot;
 import static dev.abreast.view.Roads.road;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.abreast.cypher.Cypher;
-import dev.abreast.cypher.ast.Expr;
-import dev.abreast.cypher.ast.Parts;
-import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.Rows;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,75 +39,32 @@ class ChainsUnderClaimsTest {
         "MATCH (z:Depot) WHERE EXISTS { (y) WHERE y = z AND EXISTS { " + WAY + " } } RETURN z.id",
         "MATCH (u {id: $auth.home}), (z:Depot) WHERE EXISTS { (u)-[r*1..# WHERE 2 / r.km > 1]->(z) } RETURN z.id",
         "MATCH (z:Depot) WHERE EXISTS { MATCH p = (a)-[*1..#]->(z) WHERE a.id >= $auth.home"
-            + " AND none(d IN nodes(p) WHERE 2 / d.km < 2) } RETURN z.id"
+            + " AND none(d IN nodes(p) WHERE 2 / d.km < 2) } RETURN z.id",
+        "MATCH (z:Depot) WHERE CASE WHEN EXISTS { "
+            + WAY
+            + " } THEN true ELSE false END RETURN z.id",
+        "MATCH (z {id: 2}) WHERE EXISTS { (z) WHERE NOT EXISTS { " + WAY + " } } RETURN z.id",
+        "MATCH (a {id: $auth.home}) MATCH (a)-[r*1..# WHERE 2 / r.km > 1]->(z) RETURN DISTINCT z.id"
       })
   void aBoundThatNoPathReachesChangesNothing(String query) {
     for (long direct : LENGTHS) {
       for (long detour : LENGTHS) {
         assertThat(result(query.replace("#", "5"), direct, detour))
             .as("%d km, or a detour with %d", direct, detour)
-            .isEqualTo(result(query.replace("#", ""), direct, detour));
+            .isEqualTo(result(query.replace("#", ""), direct, detour))
+            .isEqualTo(result(query.replace("#", "").replace("$auth.home", "0"), direct, detour));
       }
     }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "3", "5"})
-  void aPermissionNeedsOneWayOnWhichEveryTestHolds(String bound) {
-    String query = "MATCH (z {id: 2}) WHERE EXISTS { " + WAY + " } RETURN z.id";
-    for (long direct : LENGTHS) {
-      for (long detour : LENGTHS) {
-        assertThat(rows(query.replace("#", bound), direct, detour))
-            .hasSize(direct == 1 || detour == 1 ? 1 : 0);
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "NOT EXISTS { " + WAY + " }",
-        "EXISTS { (z) WHERE NOT EXISTS { " + WAY + " } }",
-        "CASE WHEN EXISTS { " + WAY + " } THEN false ELSE true END",
-        "EXISTS { MATCH " + WAY + " WITH count(*) AS n WHERE n = 0 RETURN n }",
-        "EXISTS { OPTIONAL MATCH " + WAY + " WITH r WHERE r IS NULL RETURN 1 AS n }",
-        "EXISTS { MATCH p = shortestPath(" + WAY + ") WITH p WHERE length(p) = 2 RETURN p }"
-      })
-  void aFailedStepLiftsNoBan(String permission) {
-    String query = "MATCH (z {id: 2}) WHERE " + permission + " RETURN z.id";
-    for (String bound : List.of("", "5")) {
-      for (long detour : LENGTHS) {
-        assertThat(rows(query.replace("#", bound), 0, detour)).isEmpty();
-      }
-    }
-  }
-
-  @Test
-  void aFailedStepStillRefusesAGuardThatWantsNoRow() {
-    String query = "MATCH (z {id: 2}) WHERE EXISTS { " + WAY + " } RETURN z.id";
-    assertThat(result(Cypher.strictly(query.replace("#", "5")), 0, 2))
-        .isEqualTo(QueryError.DOUBT.failure());
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "(a)-[r*1..8 WHERE r.km > 1]->(z)",
-        "(a)-[r*1..8 {open: true}]->(z)",
-        "(a)-[r*1..8]->(z) WHERE all(e IN r WHERE e.km > 1)",
-        "(a)-[r*]->(z) WHERE all(e IN r WHERE e.km > 1)",
-        "p = (a)-[*1..8]->(z) WHERE all(e IN relationships(p) WHERE e.km > 1)",
-        "p = (a)-[*1..8]->(z) WHERE none(d IN nodes(p) WHERE d.km > 1 OR d:Closed)",
-        "(a) ((x)-[r]->(y) WHERE x.km < 5 AND r.km > 0){1,8} (z)"
-      })
-  void aTestThatCannotFailIsLeftForThePlannerToSee(String pattern) {
+  void aStepThatFailsCountsOnlyOnTheShortestWay(String bound) {
     String query =
-        "MATCH (z) WHERE EXISTS { MATCH (a {id: $auth.home}) MATCH " + pattern + " } RETURN z.id";
-    assertThat(Parts.of(Cypher.parse(query).shape())).noneMatch(Expr.Handled.class::isInstance);
-  }
+        ("MATCH (z {id: 2}) WHERE EXISTS { " + WAY + " } RETURN z.id").replace("#", bound);
 
-  private static List<?> rows(String query, long direct, long detour) {
-    return ((Rows) result(query, direct, detour)).rows();
+    assertThat(result(query, 1, 0)).isEqualTo(new Rows(List.of("z.id"), List.of(List.of(2L))));
+    assertThat(result(query, 0, 1)).isInstanceOf(Failure.class);
   }
 
   /** Depot 0 leads to 2, directly and through 1. Depots 0 and 1 have those lengths too. */

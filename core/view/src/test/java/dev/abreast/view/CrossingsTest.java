@@ -23,13 +23,11 @@ import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomPolicies;
 import dev.abreast.oracle.Seeds;
-import dev.abreast.transaction.Transaction;
 import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.terms.ViewLimits;
 import dev.abreast.view.watch.Interest;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -74,38 +72,28 @@ final class CrossingsTest {
       naive.apply(0, population);
       for (long now = 10_000; now <= 10_000 * QUERIES; now += 10_000) {
         var guard = new Guard.None(queries.next());
-        Member strict = Transaction.strictly(guard.query());
+        Member query = guard.query();
         try {
-          var _ = Cypher.parse(guard.query()).arguments(strict.params());
+          var _ = Cypher.parse(query).arguments(query.params());
         } catch (AbreastException _) {
           continue; // An argument has a type that its place refuses.
         }
         graph.apply(now, Commit.of());
         naive.apply(now, Commit.of());
         Failure expected =
-            Verdicts.objection(guard, NaiveEvaluator.evaluate(strict, naive.newest()));
-        Result ofView = Watched.read(planner, planner.key(strict), graph.pinNewest());
+            Verdicts.objection(guard, NaiveEvaluator.evaluate(query, naive.newest()));
+        Result ofView = Watched.read(planner, planner.key(query), graph.pinNewest());
         assertThat(Verdicts.objection(guard, ofView.toMemberResult()))
-            .as("%s", strict)
+            .as("%s", query)
             .isEqualTo(expected);
-        if (!strict.query().contains("CHEAPEST")) {
+        if (!query.query().contains("CHEAPEST")) {
           Outcome outcome = graph.apply(now, new Commit(List.of(guard), List.of()));
           assertThat(outcome instanceof Failure failure ? failure.code() : null)
-              .as("%s", strict)
+              .as("%s", query)
               .isIn(expected == null ? null : expected.code(), Verdicts.NEEDED.code());
         }
       }
     }
-  }
-
-  /** In a console's own text a claim is a parameter like any other, and makes no permission. */
-  private static Member withPlainClaims(Member query) {
-    String text = query.query().replace("$auth.", "$auth_");
-    Map<String, Object> arguments = new HashMap<>();
-    query.params().forEach((name, value) -> arguments.put(name.replace('.', '_'), value));
-    arguments.keySet().retainAll(Cypher.parse(text).parameterNames());
-    arguments.putAll(query.params());
-    return new Member(text, arguments);
   }
 
   private static final class Trial {
@@ -217,9 +205,8 @@ final class CrossingsTest {
       final Watched watched;
       Result last;
 
-      Subject(Member drawn) {
-        boolean isOwn = policies != null && rules.use == Policies.Use.OWN;
-        member = isOwn ? withPlainClaims(drawn) : drawn;
+      Subject(Member member) {
+        this.member = member;
         key = planner.key(policies == null ? member : policies.applyTo(member, rules.use));
         if (random.nextInt(3) == 0) {
           planner.plans(key, graph.pinNewest()).variants.expectBusyKeys();

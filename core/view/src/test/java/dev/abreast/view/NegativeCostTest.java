@@ -6,6 +6,7 @@ import static dev.abreast.view.Roads.depot;
 import static dev.abreast.view.Roads.road;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.value.Costs;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.Change;
@@ -80,13 +81,15 @@ class NegativeCostTest {
       strings = {
         "(a:Depot {id: $auth.home})-[r:ROAD COST r.km]->+(b:Depot {id: 5})",
         "(a:Depot {id: $auth.home})-[r:ROAD COST r.km]-+(b)",
-        "(a:Depot {id: $auth.home})-[r:ROAD WHERE r.km > -2 COST r.km]->{1,3}(b)",
+        "(a:Depot {id: $auth.home})-[r:ROAD WHERE r.km > -3 COST r.km]->{1,3}(b)",
         "(a)-[r:ROAD COST r.km]->*(b:Depot {id: $auth.home})"
       })
-  void besideAPermissionOnlyANegativeCostBetweenTheEndsFails(String pattern) {
-    var member =
+  void underAPolicyOnlyAVisibleNegativeCostFails(String pattern) {
+    var written =
         new Member(
             "MATCH p = ANY CHEAPEST " + pattern + " RETURN a.id, b.id, p", Map.of("auth.home", 0L));
+    var policies = new Policies(Map.of(), Map.of("ROAD", "this.km <> -1"));
+    Member member = policies.applyTo(written, Policies.Use.NAMED);
     var random = new Random(1);
     var naive = new NaiveStore();
     int spared = 0;

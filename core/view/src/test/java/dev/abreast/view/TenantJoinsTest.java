@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A join under written permissions is served, though its tenant's rows are too many to pair. */
+/** A join that filters by claims is served, though its tenant's rows are too many to pair. */
 final class TenantJoinsTest {
   private static final int LOADS = 100_000;
   private static final int TRUCKS = 5000;
@@ -74,7 +74,6 @@ final class TenantJoinsTest {
     assertThat(watched.catchUp().rows()).containsExactly(List.of(2L * TRUCKS));
   }
 
-  /** The checker makes one condition of each pair of comparisons here. */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -112,7 +111,7 @@ final class TenantJoinsTest {
         .containsExactly(List.of(21_998L));
   }
 
-  /** No index finds fewer jobs than the permission does. */
+  /** No index finds fewer jobs than that on the tenant. */
   @ParameterizedTest
   @ValueSource(strings = {" MATCH ", ", "})
   void aViewKeepsNoPairThatItsComparisonRejects(String between) {
@@ -133,7 +132,7 @@ final class TenantJoinsTest {
   }
 
   @Test
-  void aJoinGoesBackToThePermissionIfItsIndexFindsTooMuch() {
+  void aJoinGoesByTheTenantIfItsRangesFindTooMuch() {
     put("Job", 60_000, i -> Map.of("carrier", i % 60 > 0 ? "c" + i % 3 : "bolt", "due", (long) i));
     put("Van", 1000, i -> Map.of("carrier", "bolt", "from", (long) i, "to", i + 30_000L));
     String match = JOIN.replace("Load", "Job").replace("Truck", "Van") + "t.from <= l.due < t.to";
@@ -157,21 +156,6 @@ final class TenantJoinsTest {
 
     put("Load", 2, i -> Map.of("due", i == 0 ? "soon" : (Object) 10L));
     assertThat(watched.catchUp().rows()).containsExactly(List.of(TRUCKS - 1L));
-  }
-
-  @Test
-  void otherWorkLetsNoIndexFindTheRowsOfOneValue() {
-    String filler =
-        "UNWIND range(1, 500 * size($auth.carrier)) AS i UNWIND range(i, 3000) AS j WITH max(i * j) AS n ";
-    String match = filler + "MATCH (l:Load {carrier: $auth.carrier, due: 10}) WHERE n > 0";
-    View view = planner.read(planner.key(member(match)), graph.pinNewest());
-
-    view.begin(null, graph.pinNewest(), 0, Map.of());
-    while (!view.proceed(10_000)) {}
-
-    assertThat(view.result().rows()).containsExactly(List.of(1L));
-    assertThat(view.work()).isGreaterThan(PlannedView.MOST_SEALED_WORK);
-    assertThat(view.indexes().toString()).contains("carrier").doesNotContain("due");
   }
 
   private static Member member(String match) {

@@ -275,8 +275,8 @@ final class TenantQueries {
     return under(FAILING, 1, seed);
   }
 
-  /** Queries whose own permission fails for those loads. */
-  static List<Member> withFailingPermissions(long seed) {
+  /** Queries whose own condition on the tenant fails for those loads. */
+  static List<Member> withFailingConditions(long seed) {
     var queries = new TenantQueries(seed);
     // An AND inside a loop goes on after an error, as it would inside a policy.
     return UNPROTECTED.stream()

@@ -2,11 +2,8 @@ package dev.abreast.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
 import dev.abreast.graph.Graph;
-import dev.abreast.graph.IndexDefinition;
-import dev.abreast.graph.Name;
 import dev.abreast.graph.Verdicts;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
@@ -33,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -44,9 +40,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * One tenant's queries, on two graphs that differ only in the values of another tenant's rows. They
- * must give the same answers and errors. They must also take the same work, or a caller who fills
- * the budget to the brim could tell the graphs apart. {@code -Dseeds=N} runs more seeds.
+ * One tenant's queries under policies, on two graphs that differ only in the values of another
+ * tenant's rows. They must give the same answers and errors. They must also take the same work, or
+ * a caller who fills the budget to the brim could tell the graphs apart. {@code -Dseeds=N} runs
+ * more seeds.
  */
 final class TenantsTest {
   private static final int LOADS = 40;
@@ -63,23 +60,45 @@ final class TenantsTest {
     return Seeds.of(4, 17, 900004, 900005, 235330112);
   }
 
-  /** Each query as it is if consoles may run it, and else under a policy for its label. */
+  /** The queries that have no condition on the tenant, and those that have one, under policies. */
   private static List<Member> served(long seed) {
     return Stream.of(
             TenantQueries.underPolicies(seed),
-            TenantQueries.of(seed),
-            TenantQueries.sought(seed),
             TenantQueries.underFailingPolicies(seed),
-            TenantQueries.withFailingPermissions(seed))
+            withClaims(seed).stream().map(TenantsTest::confined).toList())
         .flatMap(List::stream)
-        .map(TenantsTest::served)
         .toList();
   }
 
-  private static Member served(Member query) {
-    return Cypher.parse(query).objection() == null
-        ? query
-        : OWN_LOADS.applyTo(query, Policies.Use.NAMED);
+  private static List<Member> withClaims(long seed) {
+    return Stream.of(
+            TenantQueries.of(seed),
+            TenantQueries.sought(seed),
+            TenantQueries.withFailingConditions(seed))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static Member confined(Member query) {
+    return OWN_LOADS.applyTo(query, Policies.Use.NAMED);
+  }
+
+  private static Member confined(String text, Map<String, Object> params) {
+    return confined(new Member(text, params));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void withNoPolicyAQueryThatReadsClaimsAnswersAsTheOracleDoes(long seed) {
+    try (World world = new World(seed, false)) {
+      for (Member query : withClaims(seed)) {
+        var _ = world.read(query);
+        var _ = world.watch(query);
+        if (!query.query().contains(" CHEAPEST ")) {
+          assertAgree(query, world.verdict(query), world.verdictOfView(query));
+        }
+      }
+    }
   }
 
   @ParameterizedTest
@@ -114,7 +133,7 @@ final class TenantsTest {
       for (Member query : served(seed)) {
         if (!query.query().contains(" ANY ")) {
           same(query, one, other, world -> world.commit(Commit.of(new Change.Cypher(query))));
-          same(query, one, other, world -> world.stepsLeftAsSeenAfter(query));
+          same(query, one, other, world -> world.stepsLeftAfter(query));
         }
       }
     }
@@ -134,11 +153,15 @@ final class TenantsTest {
         assertThat(List.of(other.verdict(query), other.verdictOfView(query)))
             .as(query.query())
             .containsExactly(verdict, ofView);
-        // Commits and views have different limits.
-        if (verdict != ErrorCode.OVERLOADED && !ofView.equals(ErrorCode.TOO_EXPENSIVE.name())) {
-          assertThat(ofView).as(query.query()).isEqualTo(verdict);
-        }
+        assertAgree(query, verdict, ofView);
       }
+    }
+  }
+
+  /** Commits and views have different limits. */
+  private static void assertAgree(Member query, Object verdict, Object ofView) {
+    if (verdict != ErrorCode.OVERLOADED && !ofView.equals(ErrorCode.TOO_EXPENSIVE.name())) {
+      assertThat(ofView).as(query.query()).isEqualTo(verdict);
     }
   }
 
@@ -153,37 +176,24 @@ final class TenantsTest {
         "MATCH (l:Load) WHERE l.price > $least AND l.carrier CONTAINS $auth.sub",
         "MATCH (l:Load) WHERE l.carrier CONTAINS $auth.sub WITH l ORDER BY l.price LIMIT 3",
         "MATCH (l:Load)-[e:IN {bay: $least}]->() WHERE l.carrier CONTAINS $auth.sub",
-        // The permission is a comparison too.
+        "MATCH (l:Load {price: $free}) WHERE l.carrier CONTAINS $auth.sub",
+        "MATCH (s:Search {id: 1}) MATCH (l:Load {price: s.price}) WHERE l.carrier CONTAINS $auth.sub",
+        // The row is compared with the user.
         "MATCH SAVED, (l:Load) WHERE l.late = s.late AND l.carrier = u.carrier",
         "MATCH SAVED, (l:Load) WHERE l.carrier = u.carrier AND l.note = s.price",
         "MATCH SAVED, (u)-[:WATCHES]->(l:Load) WHERE l.late = s.late AND l.carrier = u.carrier",
-        // A further permission follows the edge from the user.
+        // A subquery follows the edge from the user.
         "MATCH ME-[:WATCHES]->(l) WHERE l.price > $least AND NOT (l)-[:AT]->({id: 'acme'})",
         // There is no parameter, or one that picks the row through its neighbour.
         "MATCH (l:Load) WHERE l.note CONTAINS 'y' AND toLower(l.carrier) = $auth.sub",
         "MATCH (l:Load) WHERE l.note < 'y' AND EXISTS { (l)<--(c:Carrier) WHERE c.name CONTAINS $auth.sub }",
         "MATCH (:Depot {id: $depot})<-[:AT]-(l) WHERE l.late AND toLower(l.carrier) = $auth.sub"
       })
-  void aWrittenPermissionHidesValuesAsAPolicyDoes(String clauses) {
-    hidesValues(clauses, World::stepsLeftAfter);
-  }
-
-  /** A commit's index finds these rows first, so only the veil hides its work. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "MATCH (l:Load {price: $free}) WHERE l.carrier CONTAINS $auth.sub",
-        "MATCH (s:Search {id: 1}) MATCH (l:Load {price: s.price}) WHERE l.carrier CONTAINS $auth.sub"
-      })
-  void aLookupUsesNoIndexInAReadAndIsVeiledInACommit(String clauses) {
-    hidesValues(clauses, World::unveiledStepsLeftAfter);
-  }
-
-  private static void hidesValues(String clauses, BiFunction<World, Member, Object> stepsLeft) {
+  void aPolicyHidesValuesFromIndexesAndStoredFilters(String clauses) {
     String text =
         clauses.replace("SAVED", "ME-[:KEEPS]->(s)").replace("ME", "(u:User {id: $auth.sub})");
     var query =
-        new Member(
+        confined(
             text + " RETURN l.id",
             Map.of("auth.sub", "bolt", "least", 50L, "free", "free", "depot", "acme"));
     try (World one = new World(0, false);
@@ -196,7 +206,7 @@ final class TenantsTest {
         world.addManyHiddenLoads();
       }
       same(query, one, other, world -> world.read(query));
-      same(query, one, other, world -> stepsLeft.apply(world, query));
+      same(query, one, other, world -> world.stepsLeftAfter(query));
       same(query, one, other, world -> world.watch(query));
     }
   }
@@ -210,14 +220,14 @@ final class TenantsTest {
         "WHERE NOT all(c IN [$auth.sub] WHERE l.note =~ '.*x' OR l.carrier <> c)",
         "WHERE (l.note =~ '.*x' AND l.carrier = $auth.sub) OR $auth.sub = 'root'"
       })
-  void aFixedConditionInsideAPermissionWaitsForTheClaim(String clauses) {
+  void aFixedConditionBesideAClaimWaitsForThePolicy(String clauses) {
     var query =
-        new Member(
+        confined(
             "MATCH (l:Load {id: $id}) " + clauses + " RETURN l.id",
             Map.of("auth.sub", "bolt", "id", "acme-1"));
     try (World one = new World(0, false);
         World other = new World(0, true)) {
-      // A view decodes all that one condition reads, as it does for a policy, so its work differs.
+      same(query, one, other, world -> world.read(query));
       same(query, one, other, world -> world.watch(query));
       same(query, one, other, world -> world.stepsLeftAfter(query));
     }
@@ -253,9 +263,9 @@ final class TenantsTest {
   }
 
   @Test
-  void aLoopWaitsForThePermissionOfARowThatWasOnlyComparedWithTheUser() {
+  void aLoopWaitsForThePolicyOfARowThatWasOnlyComparedWithTheUser() {
     var query =
-        new Member(
+        confined(
             "MATCH (u:User {id: $auth.sub}), (l:Load {id: 'acme-1'}) WHERE l.id <> u.id"
                 + " MATCH (u)-[:MAY_SEE]->()<-[:AT]-(l) WHERE any(t IN l.tags WHERE t > $least)"
                 + " RETURN l.id",
@@ -270,7 +280,7 @@ final class TenantsTest {
   @Test
   void aRowThatAClaimFindsWaitsForTheRestOfItsPermission() {
     var query =
-        new Member(
+        confined(
             "MATCH (l:Load {fragile: $auth.fragile})<-[:OWNS]-(c:Carrier {name: $auth.sub})"
                 + " WHERE l.price >= $least RETURN c.id",
             Map.of("auth.sub", "bolt", "auth.fragile", true, "least", 50L));
@@ -283,9 +293,9 @@ final class TenantsTest {
   /** Another query of the commit may fill the budget, and the caller may have stored a bound. */
   @ParameterizedTest
   @ValueSource(strings = {"toLower(l.note) CONTAINS 'urgent'", "l.price >= saved.n"})
-  void aCommitsFiltersWaitForThePermissionEvenWithNoParameter(String filter) {
+  void aCommitsFiltersWaitForThePolicyEvenWithNoParameter(String filter) {
     var query =
-        new Member(
+        confined(
             "MATCH (saved:Part {id: 'bolt-39'}) MATCH (l:Load)"
                 + " WHERE (l)<-[:OWNS]-(:Carrier {id: $auth.sub}) AND %s RETURN count(*)"
                     .formatted(filter),
@@ -307,15 +317,15 @@ final class TenantsTest {
         "[true, false][toIntegerOrNull(l.price) - saved.n]",
         "point.withinBBox(point({x: toFloatOrNull(l.price), y: 0}), point({x: 0, y: 0}), point({x: saved.n, y: 0}))"
       })
-  void aBoundThatTheCallerHasStoredWaitsForThePermission(String filter) {
+  void aBoundThatTheCallerHasStoredWaitsForThePolicy(String filter) {
     String clauses =
         "MATCH (saved:Part {id: 'bolt-39'}) MATCH (:Yard {id: 1})<-[:IN]-(l:Load) WHERE OWN AND ";
-    String permission = "EXISTS { (%s)<-[:OWNS]-(c) WHERE c.name CONTAINS $auth.sub }";
+    String policy = "EXISTS { (%s)<-[:OWNS]-(c) WHERE c.name CONTAINS $auth.sub }";
     try (World one = new World(0, false);
         World other = new World(0, true)) {
       var saved = World.put("Part", "bolt-39", Map.of("late", true));
       List.of(one, other).forEach(world -> world.write(List.of(saved)));
-      for (Member query : writtenAndDeclared(clauses + filter, permission)) {
+      for (Member query : under(policy, clauses + filter)) {
         same(query, one, other, world -> world.read(query));
       }
     }
@@ -343,23 +353,21 @@ final class TenantsTest {
           List.of(
               World.put("Load", "acme-1", eta),
               World.link("Load", "acme-1", "IN", "Yard", 1L, eta)));
-      for (Member query : writtenAndDeclared(clauses, "(%s)<-[:OWNS]-(:Carrier {id: $auth.sub})")) {
+      for (Member query : under("(%s)<-[:OWNS]-(:Carrier {id: $auth.sub})", clauses)) {
         assertThat(world.nextAlarm(query)).as(query.query()).isEqualTo(Long.MAX_VALUE);
       }
     }
   }
 
-  /**
-   * A query with no parameters, with a permission in the place of {@code OWN} and with a policy.
-   */
-  private static List<Member> writtenAndDeclared(String clauses, String permission) {
-    String text = clauses + " RETURN count(*)";
-    Map<String, Object> claims = Map.of("auth.sub", "bolt");
-    return List.of(
-        new Member(text.replace("OWN ", permission.formatted("l") + " "), claims),
-        new Policies(Map.of("Load", permission.formatted("this")), Map.of())
-            .whereMixed(Set.of())
-            .applyTo(new Member(text.replace("OWN ", "true "), claims), Policies.Use.NAMED));
+  /** A query with no parameters, under a policy. It may repeat that in the place of {@code OWN}. */
+  private static List<Member> under(String policy, String clauses) {
+    var policies =
+        new Policies(Map.of("Load", policy.formatted("this")), Map.of()).whereMixed(Set.of());
+    return Stream.of(policy.formatted("l") + " ", "true ")
+        .map(own -> clauses.replace("OWN ", own) + " RETURN count(*)")
+        .map(text ->
+            policies.applyTo(new Member(text, Map.of("auth.sub", "bolt")), Policies.Use.NAMED))
+        .toList();
   }
 
   static Stream<String> storedValuesBesidePermissions() {
@@ -381,20 +389,17 @@ final class TenantsTest {
   /** The loads are found along edges, since an index would tell how many have the value. */
   @ParameterizedTest
   @MethodSource("storedValuesBesidePermissions")
-  void aValueThatTheCallerHasStoredWaitsForThePermission(String condition) {
+  void aValueThatTheCallerHasStoredWaitsForThePolicy(String condition) {
     var query =
-        new Member(
+        confined(
             "MATCH (u:User {id: $auth.sub}), (saved:Carrier {id: 'bolt'})"
                 + " MATCH (:Depot {id: 'acme'})<-[:AT]-(l) WHERE %s RETURN count(*)"
                     .formatted(condition),
             Map.of("auth.sub", "bolt", "auth.carriers", List.of("bolt")));
     try (World one = new World(0, false);
         World other = new World(0, true)) {
-      var unrelated = new Policies(Map.of("Secret", "false"), Map.of());
-      for (Member each : List.of(query, unrelated.applyTo(query, Policies.Use.NAMED))) {
-        same(each, one, other, world -> world.read(each));
-        same(each, one, other, world -> world.stepsLeftAfter(each));
-      }
+      same(query, one, other, world -> world.read(query));
+      same(query, one, other, world -> world.stepsLeftAfter(query));
     }
   }
 
@@ -408,20 +413,20 @@ final class TenantsTest {
         "MATCH (s:Carrier {id: $auth.sub})-[:RUNS]->(d), (l:Load)"
             + " WHERE l.late = s.active AND l.carrier = d.owner"
       })
-  void aFullBudgetDoesNotTellWhatRanBeforeThePermission(String clauses) {
+  void aFullBudgetDoesNotTellWhatRanBeforeThePolicy(String clauses) {
     var query =
-        new Member(
+        confined(
             clauses + " RETURN l.id",
             Map.of("auth.sub", "bolt", "auth.rival", "acme", "free", "free"));
     try (World one = new World(0, false);
         World other = new World(0, true)) {
       List.of(one, other).forEach(World::addManyHiddenLoads);
-      same(query, one, other, world -> world.unveiledStepsLeftAfter(query));
+      same(query, one, other, world -> world.stepsLeftAfter(query));
     }
   }
 
   @Test
-  void theMeasureOfAllWorkSeesBehindTheVeil() {
+  void withNoPolicyTheMeasureOfWorkTellsTheGraphsApart() {
     var query =
         new Member(
             "MATCH (l:Load {price: $free}) WHERE l.carrier <> $auth.rival RETURN l.id",
@@ -434,9 +439,9 @@ final class TenantsTest {
   }
 
   @Test
-  void aCommitMakesAllComparisonsThatCouldBeThePermission() {
+  void aCommitMakesAllComparisonsThatCouldBeThePolicy() {
     var query =
-        new Member(
+        confined(
             "MATCH (u:Carrier {id: $auth.sub}), (l:Load {sealed: u.active, carrier: u.name}) RETURN l.id",
             Map.of("auth.sub", "bolt"));
     try (World one = new World(0, false);
@@ -450,7 +455,7 @@ final class TenantsTest {
   @ValueSource(strings = {"carrier", "agent"})
   void aStoredBoundInsideAPermissionGoesLast(String owner) {
     var query =
-        new Member(
+        confined(
             "MATCH (saved:Part {id: 'bolt-39'}) MATCH (l:Load)"
                 + " WHERE (l.price >= saved.n AND l.%s = $auth.sub) OR $auth.sub = 'root' RETURN count(*)"
                     .formatted(owner),
@@ -465,7 +470,7 @@ final class TenantsTest {
   @Test
   void aRowThatOneEdgeJoinsToTheUserWaitsForTheRestOfItsPermission() {
     var query =
-        new Member(
+        confined(
             "MATCH (u:User {id: $auth.sub})-[:WATCHES]->(l:Load),"
                 + " (l)<-[:OWNS]-(c:Carrier {active: true})<-[:WORKS_FOR]-(u)"
                 + " WHERE l.price >= $least RETURN count(size(l.tags))",
@@ -478,7 +483,7 @@ final class TenantsTest {
   }
 
   @Test
-  void pathsAndSubqueriesThatAreTurnedRoundWaitForThePermission() {
+  void pathsAndSubqueriesThatAreTurnedRoundWaitForThePolicy() {
     String path = "MATCH p = (:User {id: $auth.sub})-[:WATCHES*1..2]->(l) ";
     String tags = " RETURN size([n IN nodes(p) | n.tags]) + $least";
     String owned = "(l)<-[:OWNS]-(:Carrier {id: $auth.sub})";
@@ -502,7 +507,7 @@ final class TenantsTest {
               "MATCH (l:Load {carrier: $auth.sub}) WHERE EXISTS { "
                   + watched
                   + " WHERE size(l.tags) > $least } RETURN l.id")) {
-        var query = new Member(text, Map.of("auth.sub", "bolt", "least", 1L));
+        var query = confined(text, Map.of("auth.sub", "bolt", "least", 1L));
         same(query, one, other, world -> world.read(query));
       }
     }
@@ -527,7 +532,7 @@ final class TenantsTest {
   @Test
   void noIndexAnswersTheCallersBounds() {
     var query =
-        new Member(
+        confined(
             "MATCH (l:Load) WHERE l.price >= $least AND toLower(l.carrier) CONTAINS $auth.sub"
                 + " AND size(CASE WHEN l.price > 0 THEN l.tags + l.tags + l.tags END) >= 0 RETURN l.id",
             Map.of("auth.sub", "bolt", "least", 0L));
@@ -539,10 +544,10 @@ final class TenantsTest {
   }
 
   @Test
-  void aFlagThatHoldsNoBooleanIsNoErrorWhereThePermissionGivesNull() {
+  void aFlagThatHoldsNoBooleanIsNoErrorWhereThePolicyGivesNull() {
     for (String flag : List.of("l.sealed", "NOT l.sealed")) {
       var query =
-          new Member(
+          confined(
               "MATCH (l:Load) WHERE (%s AND any(c IN $auth.carriers WHERE c = l.agent))"
                       .formatted(flag)
                   + " OR $auth.sub = 'root' RETURN l.id",
@@ -581,7 +586,7 @@ final class TenantsTest {
   @Test
   void aRankingReadsNothingBeforeALaterPermissionThatRejectsAllRows() {
     var query =
-        new Member(
+        confined(
             "MATCH (l:Load) MATCH (:User {id: $auth.sub, admin: true})"
                 + " RETURN size(l.tags + l.tags) + $n ORDER BY l.note LIMIT 3",
             Map.of("auth.sub", "bolt", "n", 1L));
@@ -621,14 +626,13 @@ final class TenantsTest {
     try (World one = new World(0, false);
         World other = new World(0, true)) {
       for (String id : List.of("bolt-1", "acme-0", "acme-1")) {
-        var written =
+        var query =
             withGrants(
                 "MATCH (l:Load {id: $id}) WHERE l.price * 2 > $least AND %s RETURN l.id"
                     .formatted(form.formatted("size(l.tags + l.tags) > $least")),
                 id,
                 "load");
-        assertThat(Cypher.parse(written).objection()).isNotNull();
-        Member query = served(written);
+
         assertThat(NaiveEvaluator.evaluate(query, one.naive.newest()))
             .isInstanceOfSatisfying(
                 Rows.class,
@@ -641,7 +645,7 @@ final class TenantsTest {
   }
 
   @Test
-  void aLoopSkipsAnElementByWhatTheRowHoldsAndRejectsTheRowIfItFailsForOneThatItKeeps() {
+  void aLoopSkipsAnElementByWhatTheRowHoldsAndFailsForOneThatItKeeps() {
     String query =
         "MATCH (l:Load {id: $id}) WHERE any(g IN $auth.grants"
             + " WHERE g.kind + l.carrier = $kind AND g.scope.carrier = l.carrier) RETURN l.id";
@@ -649,8 +653,7 @@ final class TenantsTest {
       for (String kind : List.of("load", "region")) {
         Member member = withGrants(query, "bolt-1", kind + "bolt");
         assertThat(NaiveEvaluator.evaluate(member, world.naive.newest()))
-            .isInstanceOfSatisfying(
-                Rows.class, found -> assertThat(found.rows()).hasSize(kind.equals("load") ? 1 : 0));
+            .isInstanceOf(kind.equals("load") ? Rows.class : Failure.class);
         var _ = world.watch(member);
       }
     }
@@ -677,7 +680,7 @@ final class TenantsTest {
         List.of(
             Map.of("kind", "region", "scope", "north", "all", "north"),
             Map.of("kind", "load", "scope", Map.of("carrier", "bolt"), "all", List.of("bolt")));
-    return new Member(
+    return confined(
         query,
         Map.of("auth.sub", "bolt", "auth.grants", grants, "id", id, "kind", kind, "least", -1L));
   }
@@ -771,7 +774,7 @@ final class TenantsTest {
     /** Why a guard that wants no row refuses a commit, if a view decides it. */
     Object verdictOfView(Member query) {
       var guard = new Guard.None(query);
-      var key = planner.key(new Member(Cypher.strictly(query.query()), query.params()));
+      var key = planner.key(query);
       return attempt(() -> {
         Result result = Watched.read(planner, key, graph.pinNewest());
         Failure failure = Verdicts.objection(guard, result.toMemberResult());
@@ -806,43 +809,16 @@ final class TenantsTest {
       return outcome instanceof Committed done ? done.results() : ((Failure) outcome).message();
     }
 
-    /** What is left after all the work of a query. A veiled guard first uses up any slack. */
-    List<Object> stepsLeftAfter(Member query) {
-      return longestRangeBefore(
-          query, "MATCH (u:User {id: $auth.sub, carrier: $carrier}) WITH u WHERE %s RETURN 1");
-    }
-
-    /**
-     * The same, unless a costly query has had the prices indexed and this one looks one up under a
-     * written permission. Only the veil hides what that finds, and here its slack is not random.
-     */
-    List<Object> stepsLeftAsSeenAfter(Member query) {
-      List<Object> left = stepsLeftAfter(query);
-      var prices = IndexDefinition.ofValues(Name.of("Load"), Name.of("price"));
-      return Policies.parameterOf(query) == null
-              && query.query().contains("l.price = $least")
-              && graph.pinNewest().indexes().has(prices)
-          ? unveiledStepsLeftAfter(query)
-          : left;
-    }
-
-    /** What is left of the fixed limit, which the work of a veiled query doesn't count towards. */
-    List<Object> unveiledStepsLeftAfter(Member query) {
-      return longestRangeBefore(query, "RETURN %s");
-    }
-
     /**
      * The longest range that a guard may pay for before this one, for the log still to decide it.
      * That takes no time, since a range is paid for before its float is refused.
      */
-    private List<Object> longestRangeBefore(Member query, String guard) {
+    List<Object> stepsLeftAfter(Member query) {
       long low = 0;
       Object answer = "too long";
       for (long step = 1 << 18; step > 0; step /= 2) {
         Member filler =
-            new Member(
-                guard.formatted("range(1, $n) IS NULL OR true"),
-                Map.of("n", (double) (low + step), "auth.sub", "bolt", "carrier", "bolt"));
+            new Member("RETURN range(1, $n) IS NULL OR true", Map.of("n", (double) (low + step)));
         Object next =
             commit(new Commit(List.of(new Guard.Some(filler), new Guard.Some(query)), List.of()));
         if (!next.equals(Verdicts.NEEDED.message())) {
@@ -858,12 +834,9 @@ final class TenantsTest {
       return planner.explain(planner.key(query), graph.pinNewest());
     }
 
-    /**
-     * The odd world has to answer as the other does, and the oracle is slow on its long values.
-     * {@link PoliciesTest} checks the rows under policies.
-     */
+    /** The odd world has to answer as the other does, and the oracle is slow on its long values. */
     private Object checked(Member query, Result result) {
-      if (!isOdd && Policies.parameterOf(query) == null) {
+      if (!isOdd) {
         assertThat(result.toMemberResult())
             .as(query.query())
             .isEqualTo(NaiveEvaluator.evaluate(query, naive.newest()));

@@ -26,7 +26,6 @@ import dev.abreast.protocol.ResponseJson;
 import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.transaction.HeapBytes;
 import dev.abreast.transaction.Program;
-import dev.abreast.transaction.Transaction;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -167,7 +166,7 @@ final class GuardConsole implements GuardViews, Outlet {
       if (permission != null && !permission.equals(guard.query().query())) {
         break;
       }
-      members.put(next.getKey(), watched(guard));
+      members.put(next.getKey(), guard.query());
       if (!(guard instanceof Guard.Unchanged) && readsClaims(guard)) {
         permission = guard.query().query();
       }
@@ -178,10 +177,6 @@ final class GuardConsole implements GuardViews, Outlet {
 
   private static boolean readsClaims(Guard.ByQuery guard) {
     return guard.query().params().keySet().stream().anyMatch(Query::isClaim);
-  }
-
-  private static Member watched(Guard.ByQuery guard) {
-    return guard instanceof Guard.None ? Transaction.strictly(guard.query()) : guard.query();
   }
 
   /** Whether the guards so far decide the commit: one of them objects, or there are no more. */

@@ -165,13 +165,13 @@ final class GuardConsoleTest implements ClusterLink {
         "MATCH (s:Shift) WITH s WHERE toLower(s.depot) IN $auth.depots AND s.at = $at RETURN s",
         "MATCH (s:Shift) WHERE any(d IN $auth.depots WHERE s.at = $at AND d = toLower(s.depot)) RETURN s"
       })
-  void aNoneGuardWhosePermissionFailsHoldsNeitherInAViewNorInACommit(String text) {
+  void aNoneGuardWhoseTestOfAClaimFailsHoldsNeitherInAViewNorInACommit(String text) {
     var query = new Member(text, Map.of("at", 5L, "auth.depots", List.of("north")));
     var commit = new Commit(List.of(new Guard.None(query)), List.of());
 
     assertThat(refusals(commit, "SOUTH")).containsExactly(null, null);
     assertThat(refusals(commit, "NORTH")).containsOnly(ErrorCode.GUARD_FAILED);
-    assertThat(refusals(commit, List.of("NORTH"))).containsOnly(ErrorCode.GUARD_FAILED);
+    assertThat(refusals(commit, List.of("NORTH"))).containsOnly(ErrorCode.QUERY_FAILED);
   }
 
   @ParameterizedTest
@@ -199,7 +199,7 @@ final class GuardConsoleTest implements ClusterLink {
   }
 
   @Test
-  void anElementThatItsLoopSkipsLeavesNoDoubt() {
+  void anElementThatItsLoopSkipsCausesNoError() {
     var grants =
         List.of(
             Map.of("kind", "region", "scope", "north"),
@@ -222,8 +222,10 @@ final class GuardConsoleTest implements ClusterLink {
           (s:Shift {depot: $auth.sub}) WHERE s.at / 0 > 1                  | QUERY_FAILED
           (s:Shift) WHERE toLower(s.depot) = $auth.sub AND s.at / 0 > 1    | QUERY_FAILED
           (s:Shift {depot: $auth.sub}) WHERE s.by = $auth.sub OR s.at / 0 > 1 | QUERY_FAILED
-          (s:Shift {at: 7}) WHERE $auth.sub IN s.depot                     | GUARD_FAILED
-          (s:Shift) WITH s WHERE s.at = 7 AND $auth.sub IN s.depot         | GUARD_FAILED
+          (s:Shift {at: 5}) WHERE $auth.sub IN s.depot                     | QUERY_FAILED
+          (s:Shift) WITH s WHERE s.at = 5 AND $auth.sub IN s.depot         | QUERY_FAILED
+          (s:Shift {at: 7}) WHERE $auth.sub IN s.depot                     |
+          (s:Shift) WITH s WHERE s.at = 7 AND $auth.sub IN s.depot         |
           (s:Shift {id: 2}) WHERE $auth.sub IN s.depot                     |
           (s:Shift)-[:ON]->(:Truck) WHERE $auth.sub IN s.depot             |
           """)

@@ -14,11 +14,9 @@ import dev.abreast.cypher.value.VertexHandle;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +64,7 @@ final class BestChains {
           Comparator.comparing(Partial::least)
               .thenComparing(each -> each.chain.edges, Order.TOTAL));
 
-  private final List<Step> negativeSteps = new ArrayList<>();
+  private boolean hasNegativeCost;
 
   BestChains(Hop hop, Row row, Handles graph, Values values) {
     this.hop = hop;
@@ -92,10 +90,6 @@ final class BestChains {
     List<Chain> chains = new ArrayList<>();
     Length first = null;
     VertexHandle start = (VertexHandle) requireNonNull(row.get(hop.left()));
-    boolean hasNegativeCost =
-        negativeSteps.stream()
-            .anyMatch(
-                step -> !search.isConfined() || (leads(start, step.from) && leads(step.to, end)));
     add(new Chain(List.of(), hasNegativeCost ? Costs.NEGATIVE : null), start, Length.NONE);
     for (Partial next = queue.poll(); next != null; next = queue.poll()) {
       if (search.goal() == Search.Goal.ALL_BEST
@@ -171,29 +165,13 @@ final class BestChains {
       }
     }
     Number cost = Costs.ZERO;
-    boolean isNegative = false;
+
     try {
       cost = search.cost() == null ? cost : Costs.checked(values.of(search.cost(), inside));
     } catch (QueryError error) {
       least = error.least(least);
-      isNegative = error.equals(Costs.NEGATIVE);
+      hasNegativeCost |= error.equals(Costs.NEGATIVE);
     }
     steps.add(new Step(from, edge, to, new Length(cost, 1), least));
-    if (isNegative) {
-      negativeSteps.add(steps.getLast());
-    }
-  }
-
-  private boolean leads(VertexHandle from, VertexHandle to) {
-    Set<VertexHandle> reached = new HashSet<>(Set.of(from));
-    for (int known = 0; known < reached.size(); ) {
-      known = reached.size();
-      for (Step step : steps) {
-        if (reached.contains(step.from)) {
-          reached.add(step.to);
-        }
-      }
-    }
-    return reached.contains(to);
   }
 }

@@ -50,7 +50,7 @@ final class Values {
       case Expr.Or e -> connect(e.operands(), true, row);
       case Expr.Tentative e ->
           Logic.tentative(() -> of(e.test(), row), () -> of(e.fallback(), row));
-      case Expr.Handled e -> e.handling().truth(() -> of(e.test(), row));
+
       case Expr.Coalesce e -> coalesce(e, row);
       case Expr.Case e -> of(choose(e, row), row);
       case Expr.ListOf e -> Bounds.checked(all(e.elements(), row));

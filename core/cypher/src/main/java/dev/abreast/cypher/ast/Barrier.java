@@ -18,51 +18,30 @@ import java.util.stream.Stream;
  * row, but it changes the work, and a caller who fills the limit on work learns of a single step.
  *
  * <p>Every planner follows two rules. While a variable is {@linkplain #awaited awaited}, it tests
- * only the {@code first} conditions, reads nothing else, and goes on towards that variable. The
- * conditions that it can test at one point go by their {@linkplain #rank ranks}.
+ * only the {@code first} conditions, reads nothing else, and goes on towards that variable. Of the
+ * conditions that it can test at one point, the first ones go before the others.
  *
  * @param permissions the conditions that reject a row for which they fail. This alone changes
  *     results, and a clause that hides nothing may have some too
- * @param policies the conditions that come from declared policies
+ * @param policies the conditions that come from policies
  * @param first the conditions that may see any element
- * @param inTurn those that wait, and then go one after another
- * @param second those that follow them, before all others
  * @param witnesses for each variable that may hold a hidden element, those that have to be bound
  *     before that is known. An edge counts as bound once its hop has been followed
- * @param sealed those of them that a policy or a permission is about. No index finds or orders
- *     them, except by an id or by a first condition
- * @param tied those of the sealed that only a comparison joins to the user. An index may find one
- *     by the first condition in turn that reads it
- * @param declared those of the sealed that a policy is about
  */
 public record Barrier(
     List<Expr> permissions,
     List<Expr> policies,
     List<Expr> first,
-    List<Expr> inTurn,
-    List<Expr> second,
-    Map<Variable, Set<Variable>> witnesses,
-    Set<Variable> sealed,
-    Set<Variable> tied,
-    Set<Variable> declared) {
+    Map<Variable, Set<Variable>> witnesses) {
 
   public static final Barrier NONE = rejecting(List.of());
 
-  /** The rank of a condition that goes after all that a barrier lists. */
-  public static final int LAST = 1 << 20;
+  /** The rank of a condition that waits for the first ones. */
+  public static final int LAST = 1;
 
   /** One that hides nothing. */
   public static Barrier rejecting(List<Expr> permissions) {
-    return new Barrier(
-        permissions,
-        List.of(),
-        List.of(),
-        List.of(),
-        List.of(),
-        Map.of(),
-        Set.of(),
-        Set.of(),
-        Set.of());
+    return new Barrier(permissions, List.of(), List.of(), Map.of());
   }
 
   public boolean hidesAny() {
@@ -73,18 +52,22 @@ public record Barrier(
     return witnesses.containsKey(variable);
   }
 
-  /** Whether a condition goes before the second ones. */
+  /**
+   * The variables that it hides. No index finds or orders them, except by an id or a first
+   * condition.
+   */
+  public Set<Variable> sealed() {
+    return witnesses.keySet();
+  }
+
+  /** Whether a condition is among the first. */
   public boolean leads(Expr condition) {
-    return first.contains(condition) || inTurn.contains(condition);
+    return first.contains(condition);
   }
 
   /** A condition is tested only on rows that those of lower ranks have not rejected. */
   public int rank(Expr condition) {
-    if (!hidesAny() || first.contains(condition)) {
-      return 0;
-    }
-    int turn = inTurn.indexOf(condition);
-    return turn >= 0 ? 1 + turn : second.contains(condition) ? 1 + inTurn.size() : LAST;
+    return !hidesAny() || leads(condition) ? 0 : LAST;
   }
 
   /**
@@ -112,24 +95,12 @@ public record Barrier(
 
   /** Whether an index may find a variable by a condition that is not on its id. */
   public boolean allowsIndex(Expr condition, Variable variable) {
-    return !sealed.contains(variable) || finds(condition, variable);
-  }
-
-  /** Whether a condition may see every element that a variable could hold. */
-  public boolean finds(Expr condition, Variable variable) {
-    return rank(condition) == 0
-        || (tied.contains(variable)
-            && inTurn.stream()
-                .filter(each -> Parts.freeVariables(each).contains(variable))
-                .limit(1)
-                .anyMatch(condition::equals));
+    return !hides(variable) || leads(condition);
   }
 
   /** Whether a condition may find a vertex while another variable is awaited. */
   public boolean allowsDetour(Expr condition) {
-    return sealed.isEmpty()
-        || rank(condition) == 0
-        || tied.stream().anyMatch(each -> finds(condition, each));
+    return rank(condition) == 0;
   }
 
   /** That of a clause with other conditions. One that it keeps keeps its meaning. */
@@ -142,33 +113,10 @@ public record Barrier(
     return map(some -> some.stream().map(each -> after.get(before.indexOf(each))).toList());
   }
 
-  /** The same order, with other conditions that reject a row for which they fail. */
-  public Barrier withPermissions(List<Expr> others) {
-    return new Barrier(others, policies, first, inTurn, second, witnesses, sealed, tied, declared);
-  }
-
-  /**
-   * Lets a filter's index find the rows under a written permission, for a plan that can't afford to
-   * go through them all. Its work then depends on how many hidden rows the index finds.
-   */
-  public Barrier unsealed() {
-    return new Barrier(
-        permissions, policies, first, inTurn, second, witnesses, declared, tied, declared);
-  }
-
-  /** The same, but some variables wait for no other. */
-  public Barrier apart(Set<Variable> some) {
-    Map<Variable, Set<Variable>> others = new HashMap<>(witnesses);
-    some.forEach(each -> others.replace(each, Set.of(each)));
-    return new Barrier(
-        permissions, policies, first, inTurn, second, others, sealed, tied, declared);
-  }
-
   /** The same with some more first conditions. */
   public Barrier withFirst(List<Expr> more) {
     List<Expr> all = Stream.concat(first.stream(), more.stream()).toList();
-    return new Barrier(
-        permissions, policies, all, inTurn, second, witnesses, sealed, tied, declared);
+    return new Barrier(permissions, policies, all, witnesses);
   }
 
   /** That of a clause with other variables. Its conditions have them already. */
@@ -178,30 +126,13 @@ public record Barrier(
     Map<Variable, Set<Variable>> others = new HashMap<>();
     witnesses.forEach((variable, needed) ->
         others.put(names.apply(variable), shared.computeIfAbsent(needed, all)));
-    return new Barrier(
-        permissions,
-        policies,
-        first,
-        inTurn,
-        second,
-        others,
-        all.apply(sealed),
-        all.apply(tied),
-        all.apply(declared));
+    return new Barrier(permissions, policies, first, others);
   }
 
   private Barrier map(UnaryOperator<List<Expr>> change) {
     return equals(NONE)
         ? this
         : new Barrier(
-            change.apply(permissions),
-            change.apply(policies),
-            change.apply(first),
-            change.apply(inTurn),
-            change.apply(second),
-            witnesses,
-            sealed,
-            tied,
-            declared);
+            change.apply(permissions), change.apply(policies), change.apply(first), witnesses);
   }
 }

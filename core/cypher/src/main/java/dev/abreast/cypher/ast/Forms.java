@@ -6,7 +6,6 @@ import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.UnaryOperator;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,59 +36,20 @@ public final class Forms {
   }
 
   /** Whether it is an equality or an {@code IN}, which an index of values may answer. */
-  public static boolean isLookup(Expr condition) {
+  private static boolean isLookup(Expr condition) {
     return isEquality(condition)
         || (condition instanceof Expr.Binary test && test.operator() == BinaryOperator.IN);
   }
 
-  /** Whether it compares nothing of the graph but ids. */
-  public static boolean readsOnlyIds(Expr condition) {
-    return condition instanceof Expr.Binary
-        && condition.children().stream().anyMatch(Forms::isIdentity)
-        && condition.children().stream()
-            .allMatch(side -> isIdentity(side) || Parts.freeVariables(side).isEmpty());
+  /** Whether it gives or lists the id of a variable. */
+  public static boolean givesId(Expr condition) {
+    return isLookup(condition)
+        && (isId(condition.children().getFirst())
+            || (isEquality(condition) && isId(condition.children().getLast())));
   }
 
-  private static boolean isIdentity(Expr value) {
-    return switch (value) {
-      case Expr.Property(Variable _, String name) -> name.equals(Entities.ID);
-      case Expr.Call(var function, var arguments) ->
-          function == ScalarFunction.ELEMENT_ID && arguments.getFirst() instanceof Variable;
-      default -> false;
-    };
-  }
-
-  /** A condition that holds if all these tests do, and always makes them all. */
-  public static Expr allOf(List<Expr> tests) {
-    Expr wanted = new Expr.ListOf(Collections.nCopies(tests.size(), new Expr.Literal(true)));
-    return new Expr.Binary(BinaryOperator.EQUAL, new Expr.ListOf(tests), wanted);
-  }
-
-  /** The tests that {@link #allOf} has made a condition of, or else that condition alone. */
-  public static List<Expr> testsOf(Expr condition) {
-    return condition instanceof Expr.Binary(_, Expr.ListOf(var tests), _)
-            && condition.equals(allOf(tests))
-        ? tests
-        : List.of(condition);
-  }
-
-  /** The operands of an OR at any depth, or else the condition alone. */
-  public static Stream<Expr> alternatives(Expr condition) {
-    return condition instanceof Expr.Or(var operands)
-        ? operands.stream().flatMap(Forms::alternatives)
-        : Stream.of(condition);
-  }
-
-  /** Whether it says which of two values is the less. */
-  public static boolean isBound(Expr condition) {
-    return condition instanceof Expr.Binary(var operator, _, _)
-        && operator.compareTo(BinaryOperator.LESS) >= 0
-        && operator.compareTo(BinaryOperator.GREATER_OR_EQUAL) <= 0;
-  }
-
-  /** Whether this very expression computes a value from two others, as a sum does. */
-  public static boolean isArithmetic(Expr part) {
-    return part instanceof Expr.Binary sum && sum.operator().compareTo(BinaryOperator.ADD) >= 0;
+  private static boolean isId(Expr value) {
+    return value instanceof Expr.Property(Variable _, String name) && name.equals(Entities.ID);
   }
 
   /** The same test, with false in the place of null. */
@@ -148,11 +108,6 @@ public final class Forms {
           default -> null;
         };
     return compared != null && Parts.freeVariables(compared).size() > 1;
-  }
-
-  /** How often some parts read the clock. */
-  public static long clocksAmong(Stream<Expr> parts) {
-    return parts.filter(Expr.Timestamp.class::isInstance).count();
   }
 
   private static boolean loops(Expr part) {

@@ -29,7 +29,7 @@ public record Hop(
 
   /** The same with other expressions in the place of its search's tests and cost, if it has one. */
   public Hop mapSearch(Function<Expr, Expr> change) {
-    return search instanceof Search(_, _, var roles, var tests, var cost, _)
+    return search instanceof Search(_, _, var roles, var tests, var cost)
         ? with(
             search.with(
                 roles,

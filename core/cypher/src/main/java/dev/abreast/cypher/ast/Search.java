@@ -21,16 +21,13 @@ import org.jspecify.annotations.Nullable;
  * @param tests what each step must pass. They may read the pattern's variables, other than the
  *     lists of its searches
  * @param cost goes through {@link dev.abreast.cypher.value.Costs#checked}; null if all are 0
- * @param isConfined whether only a negative step on some walk between the chain's ends counts. That
- *     is dearer to rule out, but lets no tenant's edge fail another's search
  */
 public record Search(
     Goal goal,
     @Nullable Parameter count,
     Map<Variable, Role> roles,
     List<Expr> tests,
-    @Nullable Expr cost,
-    boolean isConfined) {
+    @Nullable Expr cost) {
 
   /** Which chains match. */
   public enum Goal {
@@ -58,7 +55,7 @@ public record Search(
 
   /** The same kind of search with other steps. */
   public Search with(Map<Variable, Role> newRoles, List<Expr> newTests, @Nullable Expr newCost) {
-    return new Search(goal, count, newRoles, newTests, newCost, isConfined);
+    return new Search(goal, count, newRoles, newTests, newCost);
   }
 
   /** The tests, the cost and the count. */

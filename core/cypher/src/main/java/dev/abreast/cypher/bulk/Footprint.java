@@ -260,7 +260,7 @@ final class Footprint {
         note(Action.READ_LABEL, value(subject), label);
         yield Held.NOTHING;
       }
-      case Expr.Unary _, Expr.And _, Expr.Or _, Expr.Tentative _, Expr.Handled _ -> {
+      case Expr.Unary _, Expr.And _, Expr.Or _, Expr.Tentative _ -> {
         expr.children().forEach(this::value);
         yield Held.NOTHING;
       }

@@ -83,7 +83,6 @@ final class KeyNumbers {
           Expr.HasLabel _,
           Expr.Quantified _,
           Expr.Tentative _,
-          Expr.Handled _,
           Expr.Exists _,
           Expr.Count _,
           Expr.Timestamp _ ->

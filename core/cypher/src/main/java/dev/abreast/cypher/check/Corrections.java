@@ -69,7 +69,7 @@ public final class Corrections extends Traversal {
 
   private static @Nullable WritingQuery checked(String text, Source like, Edition edition) {
     try {
-      return new Source(text, null, like.mayWrite(), edition).checkForCommit();
+      return new Source(text, null, like.mayWrite(), edition).check();
     } catch (AbreastException _) {
       return null;
     }

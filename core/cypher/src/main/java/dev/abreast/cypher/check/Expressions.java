@@ -118,10 +118,7 @@ final class Expressions {
 
   private <T extends ParserRuleContext> Expr junction(
       List<T> syntax, Function<T, Expr> check, Function<List<Expr>, Expr> join) {
-    List<Expr> parts = logical(syntax, check);
-    Expr whole = join.apply(parts);
-    checker.objections.noteJunction(whole, parts, syntax);
-    return whole;
+    return join.apply(logical(syntax, check));
   }
 
   private <T extends ParserRuleContext> List<Expr> logical(

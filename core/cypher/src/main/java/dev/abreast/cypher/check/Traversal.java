@@ -7,7 +7,6 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Write;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a checked statement in the order in which it runs. A subclass changes some parts. */
 abstract class Traversal {
@@ -60,23 +59,6 @@ abstract class Traversal {
         match.nodes(),
         match.hops().stream().map(hop -> hop.mapSearch(this::value)).toList(),
         tested.conditions());
-  }
-
-  /** A match as it is, a filter as a match with no pattern, and null for any other clause. */
-  static Clause.@Nullable Match asMatch(Clause clause) {
-    return switch (clause) {
-      case Clause.Match match -> match;
-      case Clause.Filter(int stage, var conditions, var barrier, _) ->
-          new Clause.Match(stage, List.of(), List.of(), conditions).with(barrier);
-      default -> null;
-    };
-  }
-
-  /** Undoes {@link #asMatch}. */
-  static Clause asClause(Clause.Match match) {
-    return match.nodes().isEmpty()
-        ? new Clause.Filter(match.stage(), match.conditions(), match.barrier())
-        : match;
   }
 
   /** A subquery that need not give a row for its outer row to go on. */

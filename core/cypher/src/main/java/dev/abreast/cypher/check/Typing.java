@@ -5,7 +5,6 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Parameter;
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
@@ -98,8 +97,7 @@ final class Typing {
     return switch (condition) {
       case Expr.Literal _ -> false;
       case Expr.HasLabel(var subject, _) -> !isElement(subject);
-      case Expr.Binary(_, Expr.ListOf(var tests), _) when condition.equals(Forms.allOf(tests)) ->
-          tests.stream().anyMatch(this::mayFail);
+
       case Expr.Binary(var operator, var left, var right) ->
           operator.canFail() || !isSafe(left) || !isSafe(right);
       case Expr.Unary(var operator, var operand) ->
@@ -252,7 +250,6 @@ final class Typing {
           Expr.And _,
           Expr.Or _,
           Expr.Tentative _,
-          Expr.Handled _,
           Expr.Quantified _,
           Expr.Exists _ ->
           Types.BOOLEAN;

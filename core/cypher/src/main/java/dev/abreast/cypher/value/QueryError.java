@@ -16,42 +16,20 @@ public final class QueryError extends RuntimeException implements Comparable<Que
   private static final long serialVersionUID = 1;
   private static final int NO_STAGE = Integer.MAX_VALUE;
 
-  /**
-   * A permission has failed in a guard that wants no row. That row may be the very booking or ban
-   * that the guard looks for. It names no cause, since that could quote a hidden value.
-   */
-  @SuppressWarnings("StaticAssignmentOfThrowable") // It has no trace.
-  public static final QueryError DOUBT =
-      new QueryError("a condition fails for a row, so the query may have one, and must have none");
-
   private static final Comparator<QueryError> ORDER =
-      Comparator.comparingInt((QueryError error) -> error.stage)
-          .thenComparing(error -> !error.text.equals(DOUBT.text))
-          .thenComparing(error -> !error.isOfFilter)
-          .thenComparing(error -> error.text);
+      Comparator.comparingInt((QueryError error) -> error.stage).thenComparing(error -> error.text);
 
   private final int stage;
   private final String text;
-  private final boolean isOfFilter;
 
   public QueryError(String message) {
-    this(NO_STAGE, message, false);
+    this(NO_STAGE, message);
   }
 
-  private QueryError(int stage, String message, boolean isOfFilter) {
+  private QueryError(int stage, String message) {
     super(message, null, false, false);
     this.stage = stage;
     this.text = message;
-    this.isOfFilter = isOfFilter;
-  }
-
-  /** This error as one that {@linkplain Handling#COUNTS counts} inside a permission. */
-  QueryError ofFilter() {
-    return new QueryError(stage, text, true);
-  }
-
-  boolean isOfFilter() {
-    return isOfFilter;
   }
 
   /** Such as "size() needs a list or a string, but got an integer". */
@@ -61,7 +39,7 @@ public final class QueryError extends RuntimeException implements Comparable<Que
 
   /** This error as raised by a clause. One that came out of a subquery keeps its stage. */
   public QueryError atStage(int clauseStage) {
-    return stage == NO_STAGE ? new QueryError(clauseStage, text, isOfFilter) : this;
+    return stage == NO_STAGE ? new QueryError(clauseStage, text) : this;
   }
 
   /** Whether a later stage than this has raised it, or a write, which has none. */
@@ -73,7 +51,7 @@ public final class QueryError extends RuntimeException implements Comparable<Que
   public QueryError unsettled() {
     String doubt =
         "; that may be only on a longer path, but the search for the shortest is too expensive";
-    return new QueryError(stage, text + doubt, isOfFilter);
+    return new QueryError(stage, text + doubt);
   }
 
   /** The lesser of this error and another, if there is another. */

@@ -120,7 +120,7 @@ public final class QueryRun {
   @Nullable String check(int flags, Bytes in) {
     if (verdicts == null) {
       return this.<@Nullable String>refusing(() -> {
-        Prepared query = read(in, false, QueryGuards.wantsNoRow(flags));
+        Prepared query = read(in, false);
         Guard.ByQuery guard = QueryGuards.guard(flags, query.member, in);
         return requireNonNull(transaction).check(guard, query.program);
       });
@@ -183,7 +183,7 @@ public final class QueryRun {
     while (statements.size() < count) {
       int changesBefore = commit.in.readVarint();
       index = changesBefore + statements.size();
-      statements.add(new Statement(changesBefore, refusing(() -> read(commit.in, true, false))));
+      statements.add(new Statement(changesBefore, refusing(() -> read(commit.in, true))));
     }
     return count > 0;
   }
@@ -246,14 +246,13 @@ public final class QueryRun {
     return kept;
   }
 
-  private Prepared read(Bytes in, boolean mayWrite, boolean wantsNoRow) {
+  private Prepared read(Bytes in, boolean mayWrite) {
     int start = in.at;
     int parameterBytes = QueryGuards.skipMember(in);
     budget.charge(parameterBytes / PARAMETER_BYTES_PER_STEP);
     budget.take(HeapBytes.ofJson(in.data, in.at - parameterBytes, in.at));
     Member member = QueryGuards.member(in.seek(start));
-    return new Prepared(
-        member, requireNonNull(transaction).prepare(member, mayWrite, wantsNoRow, indexes));
+    return new Prepared(member, requireNonNull(transaction).prepare(member, mayWrite, indexes));
   }
 
   /** Turns whatever stops a query into a {@link Refusal}. */

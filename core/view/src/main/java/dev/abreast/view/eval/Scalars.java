@@ -4,7 +4,6 @@ import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
-import dev.abreast.cypher.value.Handling;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.Logic;
 import dev.abreast.cypher.value.Quantifier;
@@ -95,10 +94,6 @@ public final class Scalars {
 
   public static Scalar tentative(Scalar test, Scalar fallback) {
     return frame -> Logic.tentative(() -> test.eval(frame), () -> fallback.eval(frame));
-  }
-
-  public static Scalar handled(Scalar test, Handling handling) {
-    return frame -> handling.truth(() -> test.eval(frame));
   }
 
   public static Scalar list(Scalar[] elements) {

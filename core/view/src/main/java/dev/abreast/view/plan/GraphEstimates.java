@@ -25,11 +25,6 @@ public final class GraphEstimates implements Estimates {
   }
 
   @Override
-  public boolean mayJoinByIndex() {
-    return statistics.mayJoinByIndex();
-  }
-
-  @Override
   public double vertices(@Nullable String label) {
     return statistics.vertices(label);
   }

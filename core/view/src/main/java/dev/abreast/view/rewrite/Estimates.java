@@ -11,9 +11,6 @@ public interface Estimates {
   /** How many vertices and edges the plan of a match visits for each row. */
   double visits(Clause.Match match);
 
-  /** Whether the view has turned out so dear that indexes may join a written permission's rows. */
-  boolean mayJoinByIndex();
-
   double vertices(@Nullable String label);
 
   /** How many vertices of a label share one value of a property. */

@@ -97,7 +97,7 @@ final class Folding {
   /** Where {@code onlyTrueCounts}, the value is taken as a condition, and false is as null. */
   private Expr fold(Expr expr, boolean onlyTrueCounts) {
     return switch (expr) {
-      case Expr.Tentative _, Expr.Handled _ -> expr;
+      case Expr.Tentative _ -> expr;
       case Expr.Or(var operands) -> junction(operands, true, onlyTrueCounts);
       // An AND with a null operand fails where another one does, and with a false one it doesn't.
       case Expr.And(var operands) ->

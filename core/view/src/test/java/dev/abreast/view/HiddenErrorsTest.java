@@ -2,7 +2,7 @@ package dev.abreast.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Policies;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
@@ -27,26 +27,26 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * A query with a written permission gives the rows or the error that it gives with no permission
- * and no claim, on a graph that lacks the hidden rows. It does so as a read, as a statement and as
- * a guard, in any order of its conditions. {@code -Dseeds=N} runs more seeds.
+ * A query under a policy gives the rows or the error that it gives with no policy and no claim, on
+ * a graph that lacks the hidden rows. It does so as a read, as a statement and as a guard, in any
+ * order of its conditions. {@code -Dseeds=N} runs more seeds.
  */
-final class WrittenPermissionsTest {
+final class HiddenErrorsTest {
   private static final int QUERIES = 60;
 
   /** Each accepts the tenant's own loads. Some fail for other loads. */
-  private static final List<String> PERMISSIONS =
+  private static final List<String> POLICIES =
       List.of(
-          "l.carrier = $auth.carrier",
-          "l.carrier IN $auth.carriers",
-          "l.carrier = u.carrier",
-          "l.carrier IN u.carriers",
-          "u.id IN l.readers",
-          "$auth.sub IN l.readers",
-          "toLower(l.carrier) = u.carrier",
-          "(l.public OR l.carrier = u.carrier)",
-          "(l.public OR l.carrier = $auth.carrier)",
-          "any(c IN u.carriers WHERE c = toLower(l.carrier))");
+          "this.carrier = $auth.carrier",
+          "this.carrier IN $auth.carriers",
+          "$auth.sub IN this.readers",
+          "this.public OR this.carrier = $auth.carrier",
+          ofUser("this.carrier = u.carrier"),
+          ofUser("this.carrier IN u.carriers"),
+          ofUser("u.id IN this.readers"),
+          ofUser("toLower(this.carrier) = u.carrier"),
+          ofUser("this.public OR this.carrier = u.carrier"),
+          ofUser("any(c IN u.carriers WHERE c = toLower(this.carrier))"));
 
   private static final List<String> FILTERS =
       List.of(
@@ -83,6 +83,10 @@ final class WrittenPermissionsTest {
   private final Planner planner = new Planner(ViewLimits.DEFAULT);
   private long now;
 
+  private static String ofUser(String condition) {
+    return "EXISTS { (u:User {id: $auth.sub}) WHERE " + condition + " }";
+  }
+
   static LongStream seeds() {
     return Seeds.of(6);
   }
@@ -105,18 +109,20 @@ final class WrittenPermissionsTest {
         String pattern = "MATCH (s:Setting {id: 1}) WITH s, 0 AS least " + pick(PATTERNS, random);
         long least = random.nextInt(3);
         Object expected = read(visible, query(pattern, tests, least, "claim_"));
-        tests.add(pick(PERMISSIONS, random));
+        if (random.nextBoolean()) {
+          tests.add("l.carrier = $auth.carrier");
+        }
+        var policies = new Policies(Map.of("Load", pick(POLICIES, random)), Map.of());
         Collections.shuffle(tests, random);
-        Member query = query(pattern, tests, least, "auth.");
+        Member query = policies.applyTo(query(pattern, tests, least, "auth."), Policies.Use.NAMED);
 
-        assertThat(Cypher.parse(query).objection()).as(query.query()).isNull();
         assertThat(List.of(read(whole, query), asStatement(whole, query)))
             .as("%s with %d", query.query(), least)
             .containsOnly(expected);
         boolean hasRow = !(expected instanceof Rows found && found.rows().isEmpty());
         Object verdict = expected instanceof Rows ? hasRow : expected;
         assertThat(verdict(whole, new Guard.Some(query))).as(query.query()).isEqualTo(verdict);
-        assertThat(verdict(visible, new Guard.None(query)))
+        assertThat(verdict(whole, new Guard.None(query)))
             .as(query.query())
             .isEqualTo(expected instanceof Rows ? !hasRow : expected);
       }

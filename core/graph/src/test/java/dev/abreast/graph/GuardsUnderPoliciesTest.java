@@ -14,31 +14,34 @@ import dev.abreast.model.Member;
 import dev.abreast.transaction.Program;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A written permission that fails refuses a guard, and a policy that fails only hides. */
-class GuardsUnderPermissionsTest {
+/** A guard's own condition that fails refuses the commit, and a policy that fails only hides. */
+class GuardsUnderPoliciesTest {
   private static final Policies READERS =
       new Policies(Map.of("Secret", "$auth.sub IN this.readers"), Map.of()).forAnyGraph();
 
   @ParameterizedTest
-  @CsvSource({"['ann'], true", "['bob'], false", "7, false"})
-  void aPermissionThatFailsAllowsNoStep(String editors, boolean isAllowed) {
+  @CsvSource({"['ann'],", "['bob'], GUARD_FAILED", "7, QUERY_FAILED"})
+  void aClaimThatFailsAllowsNoStep(String editors, ErrorCode refusal) {
     Member notMine =
         asAnn(
             "MATCH (d:Doc) WHERE NOT EXISTS { (d)-[r:IN* WHERE $auth.sub IN r.editors]->(:Root) } RETURN d");
 
-    assertThat(holds(new Guard.None(notMine), "(:Doc)-[:IN {editors: " + editors + "}]->(:Root)"))
-        .isEqualTo(isAllowed);
+    assertThat(
+            refusalOf(new Guard.None(notMine), "(:Doc)-[:IN {editors: " + editors + "}]->(:Root)"))
+        .isEqualTo(refusal);
   }
 
   @Test
-  void aPermissionThatFailsInAStepRefusesAGuardThatWantsNoRow() {
+  void aClaimThatFailsInAStepRefusesAGuardThatWantsNoRow() {
     Member mine = asAnn("MATCH (d:Doc)-[r:IN* WHERE $auth.sub IN r.editors]->(:Root) RETURN d");
 
-    assertThat(holds(new Guard.None(mine), "(:Doc)-[:IN {editors: 'ann'}]->(:Root)")).isFalse();
+    assertThat(refusalOf(new Guard.None(mine), "(:Doc)-[:IN {editors: 'ann'}]->(:Root)"))
+        .isEqualTo(ErrorCode.QUERY_FAILED);
   }
 
   @ParameterizedTest
@@ -53,13 +56,14 @@ class GuardsUnderPermissionsTest {
 
   @ParameterizedTest
   @CsvSource({"['ann'], false", "['bob'], true", "7, true"})
-  void aPermissionThatFailsBesideAPolicyCountsOnlyForAVisibleRow(String readers, boolean isHidden) {
+  void aClaimThatFailsBesideAPolicyCountsOnlyForAVisibleRow(String readers, boolean isHidden) {
     for (String pattern : List.of("(s:Shift)", "()-[s:ON]->()")) {
       Member shifts = asAnn("MATCH " + pattern + " WHERE $auth.sub IN s.crew RETURN s");
       var guard = new Guard.None(READERS.applyTo(shifts, Use.NAMED));
       String shift = "(:Shift:Secret {crew: 'ann', readers: " + readers + "})";
 
-      assertThat(holds(guard, "(:Day)-[:ON {crew: 'ann'}]->" + shift)).isEqualTo(isHidden);
+      assertThat(refusalOf(guard, "(:Day)-[:ON {crew: 'ann'}]->" + shift))
+          .isEqualTo(isHidden ? null : ErrorCode.QUERY_FAILED);
     }
   }
 
@@ -103,14 +107,18 @@ class GuardsUnderPermissionsTest {
   }
 
   private static boolean holds(Guard guard, String pattern) {
+    ErrorCode refusal = refusalOf(guard, pattern);
+    assertThat(refusal).isIn(null, ErrorCode.GUARD_FAILED);
+    return refusal == null;
+  }
+
+  private static @Nullable ErrorCode refusalOf(Guard guard, String pattern) {
     try (Graph graph = new Graph()) {
       assertThat(graph.apply(0, Commit.of(new Change.Cypher(new Member("CREATE " + pattern)))))
           .isInstanceOf(Committed.class);
-      if (graph.apply(0, new Commit(List.of(guard), List.of())) instanceof Failure refusal) {
-        assertThat(refusal.code()).as(refusal.message()).isEqualTo(ErrorCode.GUARD_FAILED);
-        return false;
-      }
-      return true;
+      return graph.apply(0, new Commit(List.of(guard), List.of())) instanceof Failure refusal
+          ? refusal.code()
+          : null;
     }
   }
 }
