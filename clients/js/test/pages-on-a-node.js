@@ -88,7 +88,7 @@ for (const unordered of [
 await assert.rejects(failure({ query: `${query} (` }, options), { code: "bad_query" });
 
 async function define(notes) {
-  const request = { method: "POST", body: JSON.stringify({ notes }) };
+  const request = { method: "POST", body: JSON.stringify({ notes: { ...notes, console: false } }) };
   assert.ok((await fetch(`http://${process.argv[2]}/v1/definitions`, request)).ok);
 }
 for (const capped of [{ query, params: { limit: 5 } }, { query: query.replace("$limit", "5") }]) {

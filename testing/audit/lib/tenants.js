@@ -37,14 +37,21 @@ export const WORKSHOP = [
   ...times(JOBS, filing),
 ];
 
-/** Both firms see a job that has `publicFrom` points or more. */
+/** Both firms see a job that has `publicFrom` points or more, and either may lower its points. */
 export const policies = (publicFrom) => ({
-  jobs: { label: "Job", visible: `this.firm = $auth.firm OR this.points >= ${publicFrom}` },
+  jobs: {
+    label: "Job",
+    visible: `this.firm = $auth.firm OR this.points >= ${publicFrom}`,
+    writable: true,
+  },
   folders: {
     label: "Folder",
     visible: "(this)-[:UNDER*0..2]->(:Folder)<-[:MAY_SEE]-(:Agent {id: $auth.sub})",
   },
   benches: { label: "Bench", visible: true },
+  agents: { label: "Agent", visible: true },
+  writers: { label: "Writer", visible: true },
+  rights: { type: "MAY_SEE", visible: true },
   filings: { type: "FILED", visible: true },
   holdings: { type: "HOLDS", visible: true },
 });
@@ -282,5 +289,9 @@ export const TENANT_PANELS = {
 
 /** Agents ask for these by name, and send the text of the others. */
 export const NAMED_PANELS = ["found", "bestOfMine", "roundedViews", "busiestFolders"];
+
+export const NAMED_QUERIES = Object.fromEntries(
+  NAMED_PANELS.map((name) => [name, { query: TENANT_PANELS[name][0] }]),
+);
 
 export const parameterOf = (panel) => (panel === "found" ? pick(TYPED) : below(10));

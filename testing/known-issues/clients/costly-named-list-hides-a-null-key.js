@@ -9,7 +9,7 @@ const query = `MATCH (p:Person)
 
 run(async () => {
   const { url } = await loneVoter("512m");
-  const body = JSON.stringify({ people: { query } });
+  const body = JSON.stringify({ people: { query, console: false } });
   const defined = await fetch(`${url}/v1/definitions`, { method: "POST", body });
   if (!defined.ok) throw new Error(await defined.text());
   const client = (await jsClient()).connect(url);

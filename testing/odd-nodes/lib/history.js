@@ -18,6 +18,8 @@ async function firstHalf(leader) {
     { put: ["Plate", 1], set: { code: "taken" } },
   ]);
   await define(leader, {
+    owners: { label: "Doc", visible: true },
+    marks: { label: "Mark", visible: true },
     rate: { query: "RETURN 1" },
     dropped: { query: "RETURN 1" },
     docs: { query: "MATCH (d:Doc) RETURN d.id ORDER BY d.id" },

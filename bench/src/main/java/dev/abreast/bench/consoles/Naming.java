@@ -62,11 +62,14 @@ public final class Naming implements Logins {
     }
   }
 
-  /** What the cluster needs for the members so far. A name depends on its text alone. */
+  /**
+   * What the cluster needs for the members so far. A name depends on its text alone. A workload
+   * brings no policies, so each is marked as seeing all.
+   */
   public Map<String, Definition> definitions() {
     Map<String, Definition> definitions = new HashMap<>();
-    namesByText.forEach(
-        (text, name) -> definitions.put(name, new Definition.Query(new Member(text), true)));
+    namesByText.forEach((text, name) ->
+        definitions.put(name, new Definition.Query(new Member(text), true).marked()));
     return definitions;
   }
 

@@ -77,7 +77,7 @@ final class WriteNames {
   private void nameQuery(JsonNode guard) {
     String kind = kindOf(guard, QUERY_GUARDS);
     if (kind != null && guard instanceof ObjectNode object) {
-      String name = nameOf(object.objectNode().set("query", guard.get(kind)));
+      String name = nameOf(object.objectNode().put("console", false).set("query", guard.get(kind)));
       if (name != null) {
         object.putObject(kind).put("name", name);
       }

@@ -96,6 +96,12 @@ final class Replay implements AutoCloseable {
     groups.replaceAll(members -> naming.login(callers.size(), members).members());
     Map<String, Definition> all = new HashMap<>(policies);
     all.putAll(naming.definitions());
+    if (!policies.isEmpty()) {
+      all.replaceAll((_, each) ->
+          each instanceof Definition.Query query
+              ? new Definition.Query(query.member(), true)
+              : each);
+    }
     graph.apply(OneThreadNode.START_MILLIS, List.of(CommitCodec.defining(all, true)));
   }
 

@@ -49,6 +49,6 @@ class NamingTest {
   }
 
   private static Definition query(String text) {
-    return new Definition.Query(new Member(text), true);
+    return new Definition.Query(new Member(text), true).marked();
   }
 }

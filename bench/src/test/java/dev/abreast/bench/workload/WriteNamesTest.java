@@ -45,7 +45,7 @@ class WriteNamesTest {
         .containsExactly(
             "{\"query\":\"Q\"}",
             "{\"if\":[{\"some\":\"G\"}],\"do\":[{\"cypher\":\"S\"}]}",
-            "{\"query\":\"G\"}");
+            "{\"console\":false,\"query\":\"G\"}");
     assertThat(copy.resolve("commits.jsonl"))
         .hasContent(
             """

@@ -18,6 +18,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,19 +36,28 @@ public final class Policies {
   public static final Policies NONE = new Policies(Map.of(), Map.of());
 
   private static final String OF_MARKED_GUARD = NONE.encode(Use.MARKED_GUARD);
+  private static final String OF_WRITE_CHECK =
+      Use.WRITE_CHECK.name().length() + ":" + Use.WRITE_CHECK.name();
+
+  /**
+   * Follows the conditions in the parameter of closed policies. Release 0.9.3 reads it as false.
+   */
+  private static final String CLOSED = "closed";
 
   /** What a query is run for. */
   public enum Use {
-    /** A definition's query or statement. It sees what has no policy. */
+    /** A definition's query or statement. */
     NAMED,
-    /** A console's own text, which doesn't. */
+    /** A console's own text, from which any label with no policy hides a vertex. */
     OWN,
     /** A definition's guard that wants some row. Hiding a row must never make it hold. */
     SOME_GUARD,
     /** Any other guard of a definition. */
     OTHER_GUARD,
     /** A guard that is marked as seeing the whole graph. It tells nothing but whether it holds. */
-    MARKED_GUARD;
+    MARKED_GUARD,
+    /** The last statement of a commit, which stands for the test of all that the commit wrote. */
+    WRITE_CHECK;
 
     /** That of one of a named write's guards. */
     public static Use of(Definition.Write write, int guard) {
@@ -65,9 +75,22 @@ public final class Policies {
   private final SortedMap<String, String> types;
   private final @Nullable Set<String> mixed;
   private final @Nullable Policies general;
+  private final boolean isClosed;
+  private final @Nullable WriteRules writeRules;
   private final Map<Use, String> parameters = new ConcurrentHashMap<>();
 
+  /** Policies that are not {@linkplain #isClosed closed}, and check no writes. */
   public Policies(Map<String, String> labels, Map<String, String> types) {
+    this(labels, types, false, null);
+  }
+
+  private Policies(
+      Map<String, String> labels,
+      Map<String, String> types,
+      boolean isClosed,
+      @Nullable WriteRules writeRules) {
+    this.isClosed = isClosed;
+    this.writeRules = writeRules;
     this.labels = Collections.unmodifiableSortedMap(new TreeMap<>(labels));
     this.types = Collections.unmodifiableSortedMap(new TreeMap<>(types));
     this.mixed = null;
@@ -79,17 +102,28 @@ public final class Policies {
     this.types = general.types;
     this.mixed = Collections.unmodifiableSet(new TreeSet<>(mixed));
     this.general = general;
+    this.isClosed = general.isClosed;
+    this.writeRules = general.writeRules;
   }
 
   /** Those among some definitions. Two for one label or type must both hold. */
   public static Policies among(Collection<Definition> definitions) {
+    Policies visible = among(definitions, Definition.Policy::visible);
+    WriteRules rules = WriteRules.of(among(definitions, Definition.Policy::writeCondition));
+    return new Policies(visible.labels, visible.types, true, rules);
+  }
+
+  private static Policies among(
+      Collection<Definition> definitions, Function<Definition.Policy, String> condition) {
     Map<String, String> labels = new TreeMap<>();
     Map<String, String> types = new TreeMap<>();
     for (Definition definition : definitions) {
-      if (definition
-          instanceof Definition.Policy(boolean isOfEdges, String subject, String visible, _)) {
-        (isOfEdges ? types : labels)
-            .merge(subject, visible, (a, b) -> "(" + a + "\n) AND (" + b + "\n)");
+      if (definition instanceof Definition.Policy policy) {
+        (policy.isOfEdges() ? types : labels)
+            .merge(
+                policy.subject(),
+                condition.apply(policy),
+                (a, b) -> "(" + a + "\n) AND (" + b + "\n)");
       }
     }
     return new Policies(labels, types);
@@ -101,12 +135,30 @@ public final class Policies {
    * @throws AbreastException as for a faulty query
    */
   public static void check(Definition.Policy policy) {
-    Checker.checkPolicy(Syntax.parseCondition(policy.visible()), policy.isOfEdges());
+    var _ = parse(policy.visible(), policy.isOfEdges());
     try {
-      Checker.checkPolicy(Syntax.parseCondition(policy.writeCondition()), policy.isOfEdges());
+      var _ = parse(policy.writeCondition(), policy.isOfEdges());
     } catch (AbreastException e) {
       throw new AbreastException(e.code(), "writable: " + e.failure().message());
     }
+  }
+
+  /** A condition as a query, which has a row if that holds for the element in its first slot. */
+  public static Query parse(String condition, boolean isOfEdges) {
+    return Checker.checkPolicy(Syntax.parseCondition(condition), isOfEdges);
+  }
+
+  /**
+   * Whether they hide each edge whose type has no policy, and each vertex none of whose labels has
+   * one. Those of definitions do. Those that come in a commit from release 0.9.3 don't.
+   */
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  /** What a console's writes must obey, or null if no policy restricts them. */
+  public @Nullable WriteRules writeRules() {
+    return writeRules;
   }
 
   public SortedMap<String, String> labels() {
@@ -168,6 +220,12 @@ public final class Policies {
     return OF_MARKED_GUARD.equals(parameterOf(guard.query()));
   }
 
+  /** Whether a statement is a commit's {@link WriteRules#check}. */
+  public static boolean isWriteCheck(Member statement) {
+    String value = parameterOf(statement);
+    return value != null && value.startsWith(OF_WRITE_CHECK);
+  }
+
   /** Reads what {@link #parameter} gave. */
   public static Applied decode(String parameter) {
     Deque<String> words = new ArrayDeque<>();
@@ -177,7 +235,13 @@ public final class Policies {
       words.add(parameter.substring(start, at));
     }
     Use use = Use.valueOf(words.remove());
-    var policies = new Policies(takeMap(words), takeMap(words));
+    Map<String, String> labels = takeMap(words);
+    Map<String, String> types = takeMap(words);
+    boolean isClosed = CLOSED.equals(words.peek());
+    if (isClosed) {
+      words.remove();
+    }
+    var policies = new Policies(labels, types, isClosed, null);
     boolean isNarrowed = Boolean.parseBoolean(words.remove());
     return new Applied(isNarrowed ? policies.whereMixed(Set.copyOf(words)) : policies, use);
   }
@@ -195,6 +259,9 @@ public final class Policies {
     append(out, use.name());
     append(out, labels);
     append(out, types);
+    if (isClosed) {
+      append(out, CLOSED);
+    }
     append(out, String.valueOf(mixed != null));
     if (mixed != null) {
       mixed.forEach(label -> append(out, label));
@@ -219,6 +286,8 @@ public final class Policies {
     return other instanceof Policies that
         && labels.equals(that.labels)
         && types.equals(that.types)
+        && isClosed == that.isClosed
+        && Objects.equals(writeRules, that.writeRules)
         && Objects.equals(mixed, that.mixed);
   }
 

@@ -360,7 +360,7 @@ final class HeapScenes {
   }
 
   private void define(String query, Map<String, Object> params) {
-    var definition = new Definition.Query(new Member(query, params), true);
+    var definition = new Definition.Query(new Member(query, params), true).marked();
     apply(CommitCodec.defining(Map.of("q", definition), false));
     gauge = new HeapGauge(node.engine);
   }

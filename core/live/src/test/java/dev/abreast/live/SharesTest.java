@@ -200,7 +200,7 @@ final class SharesTest {
             new Member("MATCH (h:Hub) UNWIND range(h.id, 20000) AS i RETURN sum(i)"), true);
     node.engine.context.graph.apply(
         TestNode.START_MILLIS,
-        List.of(CommitCodec.defining(Map.of("echo", echo, "slow", slow), false)));
+        List.of(CommitCodec.defining(Map.of("echo", echo, "slow", slow.marked()), false)));
     node.engine.onRevision();
     return node;
   }

@@ -258,6 +258,14 @@ public interface Data {
    */
   int write(Change change, boolean creates);
 
+  /**
+   * From now on it gives the graph that the commit began on. The commit keeps its changes, depends
+   * on what is read then too, and makes no more.
+   */
+  default void rewind() {
+    throw new UnsupportedOperationException("only the newest edition checks writes");
+  }
+
   /** The vertex that the last change has created. */
   default Vertex created(VertexId id) {
     return requireNonNull(find(id));

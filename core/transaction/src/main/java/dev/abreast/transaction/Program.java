@@ -4,6 +4,7 @@ import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.value.Edition;
+import dev.abreast.cypher.value.Entity;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
 import java.util.EnumSet;
@@ -122,7 +123,12 @@ public final class Program {
     return ending.rowsFor(run, new Row(query.slots()));
   }
 
-  /** Whether it has any of those. */
+  /** For a policy's condition: whether it holds for a vertex or an edge. */
+  boolean accepts(Run run, Entity element) {
+    return !ending.rowsFor(run, new Row(query.slots()).set(0, element)).isEmpty();
+  }
+
+  /** Whether it has any rows. */
   boolean hasRows(Run run) {
     return !someOfEnding.rowsFor(run, new Row(query.slots())).isEmpty();
   }

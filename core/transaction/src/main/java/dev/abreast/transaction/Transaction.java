@@ -64,6 +64,9 @@ public final class Transaction {
   private long stem;
   private long namesMade;
 
+  /** Null unless a statement that was prepared stands for one. */
+  private @Nullable WriteCheck writeCheck;
+
   /**
    * @param newStem gives a number that no other commit has, for the ids that this one makes up
    * @param clockMillis gives the commit's time, and is asked only if a query reads it
@@ -119,6 +122,33 @@ public final class Transaction {
     reader.onWanted = indexes;
 
     Program program = programOf(new Cypher.Source(member, mayWrite, edition));
+    if (mayWrite && Policies.isWriteCheck(member)) {
+      writeCheck = new WriteCheck(member, budget);
+      writeCheck.indexedPrograms().forEach(condition -> followIndexes(condition, indexes));
+    }
+    followIndexes(program, indexes);
+    return program;
+  }
+
+  /** Whether its last statement only stands for the test of its writes, and so returns nothing. */
+  public boolean checksWrites() {
+    return writeCheck != null;
+  }
+
+  /**
+   * One that reads the graph as it was before this commit, within the same budget. This one must
+   * not be used afterwards.
+   */
+  Transaction rewound(List<Program> programs) {
+    data.rewind();
+    var before = new Transaction(data, budget, newStem, clockMillis, newUuid, edition);
+    before.racing = racing;
+    before.reader.onWanted = reader.onWanted;
+    programs.forEach(program -> before.followIndexes(program, _ -> {}));
+    return before;
+  }
+
+  private void followIndexes(Program program, Consumer<Data.Index> indexes) {
     for (int i = 0; i < program.indexes.size(); i++) {
       indexes.accept(program.indexes.get(i));
       reader.follow(program.indexes.get(i));
@@ -126,7 +156,6 @@ public final class Transaction {
     for (int i = 0; i < program.rivalIndexes.size(); i++) {
       reader.follow(program.rivalIndexes.get(i));
     }
-    return program;
   }
 
   private Program programOf(Cypher.Source source) {
@@ -180,6 +209,10 @@ public final class Transaction {
 
   /** Runs a statement, and returns what its RETURN gives. */
   public Rows run(Member statement, Program prepared) {
+    if (writeCheck != null && Policies.isWriteCheck(statement)) {
+      writeCheck.run(this);
+      return NO_ROWS;
+    }
     Run run = new Run(prepared, statement.params(), this);
     try {
       List<Row> rows = prepared.run(run, new Writes(run, Policies.parameterOf(statement)));
@@ -196,12 +229,14 @@ public final class Transaction {
    * Applies one of the commit's plain changes, for later statements to see. That costs no steps.
    */
   public void apply(Change change) {
+    noteForCheck(change);
     data.apply(change);
     follow(change);
   }
 
   /** Makes a change of a statement, as {@link Data#write} does. */
   void write(Change change, boolean creates) {
+    noteForCheck(change);
     int bytes = data.write(change, creates);
     follow(change);
     budget.charge(STEPS_PER_CHANGE + bytes / BYTES_PER_STEP);
@@ -226,6 +261,12 @@ public final class Transaction {
   String newName() {
     stem = namesMade == 0 ? newStem.getAsLong() : stem;
     return "#" + stem + "." + namesMade++;
+  }
+
+  private void noteForCheck(Change change) {
+    if (writeCheck != null) {
+      writeCheck.note(change, reader);
+    }
   }
 
   private void follow(Change change) {

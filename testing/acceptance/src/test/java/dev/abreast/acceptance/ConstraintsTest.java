@@ -90,8 +90,8 @@ final class ConstraintsTest extends WithTenants {
     assertThat(code(post(port, admin, "/v1/commit", create.formatted("")))).isEqualTo("ok");
     define(
         """
-        {'one': {'query': 'MATCH (l:Load {id: $id, carrier: $auth.carrier}) RETURN l.id', 'types': {'id': 'INTEGER'}},
-         'note': {'console': true, 'types': {'id': 'INTEGER', 'note': 'STRING | NULL'},
+        {'one': {'sees': 'all', 'query': 'MATCH (l:Load {id: $id, carrier: $auth.carrier}) RETURN l.id', 'types': {'id': 'INTEGER'}},
+         'note': {'console': true, 'sees': 'all', 'types': {'id': 'INTEGER', 'note': 'STRING | NULL'},
            'if': [{'some': 'MATCH (l:Load {id: $id, carrier: $auth.carrier}) RETURN l', 'message': 'That load is not yours.'}],
            'do': [{'cypher': 'MATCH (l:Load {id: $id}) SET l.note = $note'}]}}\
         """);

@@ -188,7 +188,10 @@ class GrowTest extends InShell {
 
   private void defineCount() throws Exception {
     awaitReady(port);
-    post(port, "/v1/definitions", "{\"count\":{\"query\":\"MATCH (c:C) RETURN sum(c.n)\"}}");
+    post(
+        port,
+        "/v1/definitions",
+        "{\"count\":{\"console\":false,\"query\":\"MATCH (c:C) RETURN sum(c.n)\"}}");
   }
 
   private Program grow(String to, List<Integer> voters) throws IOException {

@@ -137,7 +137,7 @@ class HalfLoadedTest extends WithTenants {
   @Test
   void aRestoreRefusesAQueryForConsolesThatTheBackupLacks() throws Exception {
     saveAndWipe("backup");
-    define("{'notes':{'query':'MATCH (l:Load) RETURN l.note'}}");
+    define("{'notes':{'sees':'all','query':'MATCH (l:Load) RETURN l.note'}}");
     var refused = run("restore", "saved");
     assertThat(refused.exitCode()).isEqualTo(2);
     assertThat(refused.err()).contains("\"notes\"");

@@ -323,7 +323,7 @@ class ImportRerunTest extends InShell {
     assertThat(load("a.jsonl").awaitOutput("line 1").exitCode()).isEqualTo(3);
     Files.writeString(
         shell.folder.resolve("names.json"),
-        "{\"odd\":{\"query\":\"MATCH (n) WHERE n.id % 2 = 1 RETURN n\"}}");
+        "{\"odd\":{\"console\":false,\"query\":\"MATCH (n) WHERE n.id % 2 = 1 RETURN n\"}}");
     shell.abreast("define", url, "names.json").result();
     write("a.jsonl", 1, _ -> "{'if':[{'none':{'name':'odd'}}],'do':[{'put':['A',2]}]}");
     load("a.jsonl").result();

@@ -87,7 +87,8 @@ class NodePageTest extends WithTenants {
     start(0);
     String query = "MATCH (l:Lod) RETURN l.id";
     Files.writeString(
-        shell.folder.resolve("more.json"), quoted("{'odd':{'query':'" + query + "'}}"));
+        shell.folder.resolve("more.json"),
+        quoted("{'odd':{'sees':'all','query':'" + query + "'}}"));
     var programs =
         List.of(
             run(admin, "query", "--json", query),

@@ -14,18 +14,20 @@ final class PoliciesTest extends WithTenants {
   private static final String LOADS =
       "'loads':{'label':'Load','visible':'this.carrier = $auth.carrier'}";
 
+  private static final String OPEN_LOADS = "'loads':{'label':'Load','visible':true}";
+
   private static final String MIXED =
-      "{'mixed':{'query':'MATCH (l:Load) WHERE (l.note > $from AND l.carrier = $auth.carrier)"
+      "{'mixed':{'sees':'all','query':'MATCH (l:Load) WHERE (l.note > $from AND l.carrier = $auth.carrier)"
           + " OR $auth.root RETURN l.id'}}";
 
   @Test
   void aConsoleSeesWhatThePoliciesOfEachRevisionAllow() throws Exception {
     start(0);
-    define("{'every':{'query':'MATCH (l:Load) RETURN l.id'}}");
     String bolt = token("console", "ann", "carrier=bolt");
     String builder = token("console", "ann", "carrier=bolt", "abreast_queries=true");
     String own = "'query':'MATCH (n) RETURN n.id'";
     assertThat(code(read(builder, own))).isEqualTo("forbidden");
+    define("{" + OPEN_LOADS + ",'every':{'query':'MATCH (l:Load) RETURN l.id'}}");
 
     try (Wire wire = connect(port, bolt)) {
       send(wire, "{'op':'subscribe','id':1,'members':{'m':{'name':'every'}}}");
@@ -47,6 +49,58 @@ final class PoliciesTest extends WithTenants {
       assertThat(rows(wire.expect("snapshot"))).isEqualTo("[]");
       assertThat(rows(read(builder, own))).isEqualTo("[]");
     }
+  }
+
+  @Test
+  void whatHasNoPolicyIsServedToNoConsole() throws Exception {
+    start(0);
+    String bolt = token("console", "ann", "carrier=bolt");
+    String names =
+        "{'users':{'query':'MATCH (u:User) RETURN u.id'},"
+            + "'join':{'console':true,'if':[{'none':'MATCH (u:User) RETURN u'}],'do':[]}}";
+    assertThat(post(port, admin, "/v1/definitions", names).findPath("message").asString())
+        .contains("no policy for the label `User`");
+
+    assertThat(code(post(port, admin, "/v1/definitions/restore", names))).isEqualTo("ok");
+    define("{" + LOADS + ",'any':{'query':'MATCH (n) RETURN n.id'}}");
+    assertThat(code(read(bolt, "'name':'users'"))).isEqualTo("forbidden");
+    assertThat(code(call(bolt, "'join'"))).isEqualTo("forbidden");
+    assertThat(
+            code(call(bolt, "'weigh','params':{'id':1,'kg':1},'if':[{'none':{'name':'users'}}]")))
+        .isEqualTo("forbidden");
+    assertThat(rows(read(admin, "'name':'users'"))).isEqualTo("[[\"ann\"]]");
+
+    commit("{'put':['Load',1],'add_labels':['Urgent']}");
+    assertThat(rows(read(bolt, "'name':'any'"))).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void aWriteLeavesNoLoadOutsideItsPolicy() throws Exception {
+    start(0);
+    String edit =
+        "'console':true,'do':[{'cypher':'MATCH (l:Load {id: $id}) SET l += $patch RETURN l.id'}]";
+    define("{" + LOADS + ",'edit':{" + edit + "},'trusted':{'sees':'all'," + edit + "}}");
+    String bolt = token("console", "ann", "carrier=bolt");
+    String move = "'%s','params':{'id':1,'patch':{'carrier':'%s'}}";
+    String keyed = move.formatted("edit", "dash") + ",'writer':'w','seq':1";
+
+    assertThat(call(bolt, "'edit','params':{'id':1,'patch':{'kg':5}}").get("results")).hasSize(1);
+    JsonNode refusal = call(bolt, keyed);
+    assertThat(code(refusal)).isEqualTo("forbidden");
+    assertThat(refusal.findPath("message").asString()).contains("policy for the label `Load`");
+    assertThat(call(bolt, keyed)).isEqualTo(refusal);
+    assertThat(rows(read(bolt, "'name':'mine'"))).isEqualTo("[[1]]");
+
+    assertThat(code(call(bolt, move.formatted("trusted", "dash")))).isEqualTo("ok");
+    assertThat(code(call(admin, move.formatted("edit", "bolt")))).isEqualTo("ok");
+    define(
+        "{"
+            + LOADS.replace("}", ",'writable':'this.carrier IN [$auth.carrier, $auth.partner]'}")
+            + "}");
+    String partner = token("console", "ann", "carrier=bolt", "partner=dash");
+    assertThat(code(call(partner, move.formatted("edit", "acme")))).isEqualTo("forbidden");
+    assertThat(code(call(partner, move.formatted("edit", "dash")))).isEqualTo("ok");
+    assertThat(rows(read(bolt, "'name':'mine'"))).isEqualTo("[]");
   }
 
   @Test
@@ -72,7 +126,9 @@ final class PoliciesTest extends WithTenants {
             + "'if':[{'none':'MATCH (:Bay {id: 1})<-[:AT]-(l:Load) WHERE l.id / $by > 0 RETURN l'%s}],"
             + "'do':[]}";
     define(
-        "{"
+        "{'bays':{'label':'Bay','visible':true},'parking':{'type':'AT','visible':true},"
+            + OPEN_LOADS
+            + ","
             + park.formatted("")
             + ",'mark':{'console':true,'do':[{'cypher':'MATCH (l:Load) SET l.seen = true RETURN l.id'}]}"
             + ",'take':{'console':true,'do':[{'cypher':'MERGE (l:Load {id: 2}) SET l.seen = true'}]}"
@@ -113,9 +169,9 @@ final class PoliciesTest extends WithTenants {
     assertThat(check.exitCode()).isEqualTo(3);
     assertThat(check.out()).startsWith("mixed: ").contains(rewrite);
 
-    define("{" + LOADS + "}");
+    define("{" + LOADS + "," + MIXED.substring(1).replace("'sees':'all',", ""));
     assertThat(rows(read(bolt, mixed))).isEqualTo("[[1]]");
-    define("{'loads':null,'mixed':{'query':'" + rewrite + "'}}");
+    define("{'loads':null,'mixed':{'sees':'all','query':'" + rewrite + "'}}");
     assertThat(rows(read(bolt, mixed))).isEqualTo("[[1]]");
   }
 
@@ -126,7 +182,7 @@ final class PoliciesTest extends WithTenants {
     String names =
         "{'book':{'console':true,'if':[{'none':'MATCH (l:Load {slot: 1}) RETURN l'}],'do':[]},"
             + "'docs':{'label':'Doc','visible':'gone.id = 1'},"
-            + "'sound':{'query':'MATCH (d:Doc) RETURN d.id'},"
+            + "'sound':{'query':'MATCH (l:Load) RETURN l.id'},"
             + "'inner':{'console':false,'query':'RETURN gone'}}";
     Path file = Files.writeString(folder.resolve("names.json"), names.replace('\'', '"'));
     var check = shell.abreast("define", url, "--token", admin, "--check", file.toString());

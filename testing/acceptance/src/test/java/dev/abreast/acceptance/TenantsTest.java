@@ -66,7 +66,7 @@ class TenantsTest extends WithTenants {
       assertThat(code(write(dash, key)))
           .isEqualTo(writer.equals("desk") ? "guard_failed" : "seq_reused");
       define(
-          "{'weigh':{'console':true,'if':[{'some':'MATCH (l:Load {id:$id, carrier:$auth.carrier}) RETURN 1'}],'do':[]}}");
+          "{'weigh':{'console':true,'sees':'all','if':[{'some':'MATCH (l:Load {id:$id, carrier:$auth.carrier}) RETURN 1'}],'do':[]}}");
       assertThat(write(bolt, key)).isEqualTo(first);
     }
   }
@@ -74,7 +74,7 @@ class TenantsTest extends WithTenants {
   @Test
   void noPushHasACommitFromAfterTheTokenExpired() throws Exception {
     start(0);
-    define("{'price':{'query':'MATCH (p:Price) RETURN p.n'}}");
+    define("{'price':{'sees':'all','query':'MATCH (p:Price) RETURN p.n'}}");
     String lasting = token("console", "ann");
     List<Wire> consoles = new ArrayList<>();
     for (int i = 0; i < 10; i++) {
@@ -108,7 +108,7 @@ class TenantsTest extends WithTenants {
     start(0);
     define(
         """
-        {'probe': {'console': true, 'do': [], 'if': [
+        {'probe': {'console': true, 'sees': 'all', 'do': [], 'if': [
           {'some': 'RETURN size(range(1, 200000))'},
           {'some': 'MATCH (l:Load {id: $id, carrier: $auth.carrier}) RETURN 1'},
           {'some': 'MATCH (l:Load {id: $id}) WHERE l.note >= $least AND all(a IN range(1, $n) WHERE all(b IN range(1, $n) WHERE a + b > l.id - 1)) RETURN 1'}]}}\
@@ -201,7 +201,8 @@ class TenantsTest extends WithTenants {
       assertThat(delta.at("/members/s/count").asInt()).isZero();
 
       long defined =
-          define("{'mine':{'query':'MATCH (l:Load {carrier: $auth.carrier}) RETURN l.id * 10'}}");
+          define(
+              "{'mine':{'sees':'all','query':'MATCH (l:Load {carrier: $auth.carrier}) RETURN l.id * 10'}}");
       for (Wire console : List.of(ann, bob)) {
         JsonNode snapshot = console.expect("snapshot");
         assertThat(snapshot.path("revision").asLong()).isEqualTo(defined);
@@ -340,7 +341,7 @@ class TenantsTest extends WithTenants {
     write(
         admin,
         "'do':[{'put':['Stop',1]},{'put':['Stop',2]},{'link':[['Stop',1],'ROAD',['Stop',2]],'set':{'km':3}}]");
-    define("{'route':{'console':true,'query':'" + search + "'}}");
+    define("{'route':{'sees':'all','query':'" + search + "'}}");
     String bolt = token("console", "ann", "carrier=bolt");
 
     assertThat(rows(query(bolt, "'members':{'m':{'name':'route'}}"))).isEqualTo("[[1]]");

@@ -1,10 +1,15 @@
 package dev.abreast.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.Policies;
+import dev.abreast.cypher.WriteRules;
+import dev.abreast.model.Definition;
 import dev.abreast.model.Edge;
 import dev.abreast.model.Member;
 import dev.abreast.model.Rows;
 import dev.abreast.model.Vertex;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,9 +56,16 @@ public final class RandomPolicies {
     for (String type : TinySchema.TYPES) {
       if (dice.chance(use == Policies.Use.OWN ? 85 : 40)) {
         types.put(type, dice.chance(80) ? plain() : "startNode(this).n >= $auth.n");
+      } else if (use != Policies.Use.OWN && seed % 7 != 0) {
+        types.put(type, Definition.Policy.PUBLIC);
       }
     }
-    policies = new Policies(labels, types);
+    List<Definition> all = new ArrayList<>();
+    labels.forEach(
+        (label, visible) -> all.add(new Definition.Policy(false, label, visible).restated()));
+    types.forEach(
+        (type, visible) -> all.add(new Definition.Policy(true, type, visible).restated()));
+    policies = Policies.among(all);
   }
 
   private String arrow() {
@@ -114,9 +126,7 @@ public final class RandomPolicies {
       var all = new Member("MATCH " + pattern + " RETURN this, elementId(this)");
       for (var row : ((Rows) NaiveEvaluator.evaluate(all, graph)).rows()) {
         var one = new Member("MATCH " + pattern, Map.of("it", String.valueOf(row.getLast())));
-        if (row.getFirst() instanceof Vertex vertex
-            && !Stream.concat(Stream.of(vertex.id().label()), vertex.otherLabels().stream())
-                .allMatch(label -> allows(policies.labels().get(label), one, graph))) {
+        if (row.getFirst() instanceof Vertex vertex && !allows(vertex, one, graph)) {
           vertices.remove(vertex.id());
         } else if (row.getFirst() instanceof Edge edge
             && !allows(policies.types().get(edge.id().type()), one, graph)) {
@@ -132,9 +142,58 @@ public final class RandomPolicies {
     return new NaiveGraph(graph.revision(), graph.timeMillis(), vertices, edges, others);
   }
 
-  private boolean allows(@Nullable String policy, Member element, NaiveGraph graph) {
+  /** The statement that ends a console's commit, or null if every condition is {@code true}. */
+  public @Nullable Member writeCheck() {
+    WriteRules rules = policies.writeRules();
+    return rules == null ? null : rules.check(CLAIMS::get);
+  }
+
+  /**
+   * Whether a console may turn one graph into the other. It takes an element to be written if it
+   * differs, and knows nothing of a vertex that loses its last label with a policy.
+   */
+  public boolean allowsWrite(NaiveGraph before, NaiveGraph after) {
+    return allowsWhatDiffers(before, after) && allowsWhatDiffers(after, before);
+  }
+
+  private boolean allowsWhatDiffers(NaiveGraph graph, NaiveGraph other) {
+    for (String pattern : List.of("(this)", "()-[this]->()")) {
+      var all = new Member("MATCH " + pattern + " RETURN this, elementId(this)");
+      var rows = new ArrayList<>(((Rows) NaiveEvaluator.evaluate(all, graph)).rows());
+      rows.removeAll(((Rows) NaiveEvaluator.evaluate(all, other)).rows());
+      for (var row : rows) {
+        var one = new Member("MATCH " + pattern, Map.of("it", String.valueOf(row.getLast())));
+        if (!conditionsOf(row.getFirst()).allMatch(each -> allows(each, one, graph))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private Stream<String> conditionsOf(@Nullable Object element) {
+    return element instanceof Vertex vertex
+        ? labelsOf(vertex).flatMap(label -> Stream.ofNullable(policies.labels().get(label)))
+        : Stream.ofNullable(policies.types().get(((Edge) requireNonNull(element)).id().type()));
+  }
+
+  private static Stream<String> labelsOf(Vertex vertex) {
+    return Stream.concat(Stream.of(vertex.id().label()), vertex.otherLabels().stream());
+  }
+
+  /** A further label with no policy hides a vertex only from a console's own queries. */
+  private boolean allows(Vertex vertex, Member element, NaiveGraph graph) {
+    List<String> counted =
+        labelsOf(vertex)
+            .filter(label -> use == Policies.Use.OWN || policies.labels().containsKey(label))
+            .toList();
+    return !counted.isEmpty()
+        && counted.stream().allMatch(label -> allows(policies.labels().get(label), element, graph));
+  }
+
+  private static boolean allows(@Nullable String policy, Member element, NaiveGraph graph) {
     if (policy == null) {
-      return use != Policies.Use.OWN;
+      return false;
     }
     var test =
         new Member(

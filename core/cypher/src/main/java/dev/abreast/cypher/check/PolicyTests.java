@@ -30,7 +30,13 @@ final class PolicyTests {
   private final Checker checker;
   private final ParserRuleContext query;
   private final @Nullable Set<String> mixed;
+
+  /** Whether an element is hidden unless its type, or one of its labels, has a policy. */
   private final boolean hidesUndeclared;
+
+  /** Whether each of a vertex's labels must have one. */
+  private final boolean needsAllDeclared;
+
   private final Kind vertices;
   private final Kind edges;
 
@@ -38,7 +44,8 @@ final class PolicyTests {
     this.checker = checker;
     this.query = query;
     mixed = applied.policies().mixed();
-    hidesUndeclared = applied.use() == Policies.Use.OWN;
+    needsAllDeclared = applied.use() == Policies.Use.OWN;
+    hidesUndeclared = needsAllDeclared || applied.policies().isClosed();
     vertices = new Kind(applied.policies().labels(), Types.VERTEX);
     edges = new Kind(applied.policies().types(), Types.EDGE);
   }
@@ -46,10 +53,10 @@ final class PolicyTests {
   /** Those for a vertex that has this label, or any if it is null. */
   List<Expr> ofVertex(Variable vertex, @Nullable String label) {
     if (label == null) {
-      return ofAnyLabel(vertex, vertices.conditions.keySet());
+      return ofUnknownLabel(vertex);
     }
     if (hidesUndeclared && !vertices.conditions.containsKey(label)) {
-      return NEVER;
+      return needsAllDeclared ? NEVER : ofUnknownLabel(vertex);
     }
     List<Expr> tests = new ArrayList<>(vertices.of(vertex, label));
     if (mixed == null || mixed.contains(label)) {
@@ -70,15 +77,28 @@ final class PolicyTests {
     return tests;
   }
 
-  private List<Expr> ofAnyLabel(Variable vertex, Collection<String> labels) {
-    List<Expr> tests = vertices.ofAny(vertex, labels);
-    if (hidesUndeclared) {
-      Variable label = variable(Types.STRING);
-      Expr declared = checker.parameters.constant(List.copyOf(vertices.conditions.keySet()));
-      tests.addFirst(
-          all(label, labelsOf(vertex), new Expr.Binary(BinaryOperator.IN, label, declared)));
+  private List<Expr> ofUnknownLabel(Variable vertex) {
+    List<Expr> tests = ofAnyLabel(vertex, vertices.conditions.keySet());
+    if (hidesUndeclared && !needsAllDeclared) {
+      tests.addFirst(areDeclared(Quantifier.ANY, vertex));
     }
     return tests;
+  }
+
+  private List<Expr> ofAnyLabel(Variable vertex, Collection<String> labels) {
+    List<Expr> tests = vertices.ofAny(vertex, labels);
+    if (needsAllDeclared) {
+      tests.addFirst(areDeclared(Quantifier.ALL, vertex));
+    }
+    return tests;
+  }
+
+  /** The test that any or all of a vertex's labels have a policy. */
+  private Expr areDeclared(Quantifier quantifier, Variable vertex) {
+    Variable label = variable(Types.STRING);
+    Expr declared = checker.parameters.constant(List.copyOf(vertices.conditions.keySet()));
+    return new Expr.Quantified(
+        quantifier, label, labelsOf(vertex), new Expr.Binary(BinaryOperator.IN, label, declared));
   }
 
   /**
@@ -102,6 +122,10 @@ final class PolicyTests {
       tests.addFirst(Expressions.or(declared));
     }
     return tests;
+  }
+
+  boolean hidesUndeclared() {
+    return hidesUndeclared;
   }
 
   boolean hidesVertices() {

@@ -2,6 +2,7 @@ package dev.abreast.graph.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.OutcomeCodec;
@@ -202,8 +203,13 @@ public final class QueryRun {
         for (; index - results.size() < statement.changesBefore(); index++) {
           running.apply(ChangeReader.next(commit));
         }
-        around.accept(
-            () -> results.add(running.run(statement.query.member, statement.query.program)));
+        int own = index;
+        // No one change is to blame if the test of all the commit's writes fails.
+        index = Policies.isWriteCheck(statement.query.member) ? Failure.NONE : own;
+        around.accept(() -> {
+          results.add(running.run(statement.query.member, statement.query.program));
+          index = own;
+        });
         index++;
       }
       return results;
@@ -226,6 +232,9 @@ public final class QueryRun {
   }
 
   private byte[] encodeResults() {
+    if (requireNonNull(transaction).checksWrites()) {
+      results.removeLast();
+    }
     boolean hasColumns = false;
     for (Rows rows : results) {
       hasColumns |= !rows.columns().isEmpty();

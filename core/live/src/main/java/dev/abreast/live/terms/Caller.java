@@ -1,9 +1,11 @@
 package dev.abreast.live.terms;
 
 import dev.abreast.cypher.ConstraintListing;
+import dev.abreast.cypher.Coverage;
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
+import dev.abreast.cypher.WriteRules;
 import dev.abreast.cypher.value.ValueType;
 import dev.abreast.graph.Definitions;
 import dev.abreast.model.AbreastException;
@@ -80,7 +82,7 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     }
     Member text =
         name == null ? withRight(asked) : find(asked, Definition.Query.class, definitions).member();
-    Member confined = confine(text, definitions.policies(), useOf(asked));
+    Member confined = confine(text, policiesFor(asked, definitions), useOf(asked));
     return bind(confined, parser.apply(confined), asked.params());
   }
 
@@ -95,6 +97,12 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     return asked.name() == null ? Policies.Use.OWN : Policies.Use.NAMED;
   }
 
+  /** Those that apply to a console's member or call. */
+  public static Policies policiesFor(Member asked, Definitions definitions) {
+    Definition named = asked.name() == null ? null : definitions.find(asked.name());
+    return named != null && named.seesAll() ? Policies.NONE : definitions.policies();
+  }
+
   /** Puts a query under the policies, if this is a console. */
   public Member confine(Member member, Policies policies, Policies.Use use) {
     return isConfined ? policies.applyTo(member, use) : member;
@@ -105,6 +113,7 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     String name = String.valueOf(call.name());
     Definition found = definitions.find(name);
     if (found != null && kind.isInstance(found) && (!isConfined || found.allowsConsoles())) {
+      requireCovered(found, name, definitions.policies());
       requireTypes(found, call.params());
       return kind.cast(found);
     }
@@ -114,6 +123,15 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     throw isConfined
         ? new AbreastException(ErrorCode.FORBIDDEN, missing + " that allows consoles")
         : new AbreastException(ErrorCode.BAD_REQUEST, missing + "; see 'abreast define'");
+  }
+
+  /** To run it on the graph that the policies leave would make a guard hold, or lose rows. */
+  private void requireCovered(Definition definition, String name, Policies policies) {
+    Coverage.Gaps gaps = isConfined ? Coverage.gapsOf(definition, policies) : null;
+    if (gaps != null && !gaps.isEmpty()) {
+      throw new AbreastException(
+          ErrorCode.FORBIDDEN, "consoles can't use \"%s\": %s".formatted(name, gaps.message()));
+    }
   }
 
   private static void requireTypes(Definition definition, Map<String, @Nullable Object> params) {
@@ -174,6 +192,12 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
       }
     }
     return member.withParams(params);
+  }
+
+  /** The statement that ends a console's commit under some policies, or null if it needs none. */
+  public @Nullable Member writeCheck(Policies policies) {
+    WriteRules rules = isConfined ? policies.writeRules() : null;
+    return rules == null ? null : rules.check(this::claim);
   }
 
   /** Every parameter that stands for claims and has a value for this caller. */

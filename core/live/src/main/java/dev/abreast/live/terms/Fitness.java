@@ -1,5 +1,6 @@
 package dev.abreast.live.terms;
 
+import dev.abreast.cypher.Coverage;
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Objection;
 import dev.abreast.cypher.Policies;
@@ -15,6 +16,10 @@ import java.util.List;
 
 /** Says what keeps a definition from being used by those whom it is meant for. */
 public final class Fitness {
+  private static final String REMEDIES =
+      ", and consoles may use this definition. Define the missing policies, or give it"
+          + " \"console\": false, or mark it with \"sees\": \"all\" if it does all its own filtering";
+
   private final Definition definition;
   private final Policies policies;
   private final List<String> faults = new ArrayList<>();
@@ -26,7 +31,11 @@ public final class Fitness {
 
   /** A message for each of its texts that is refused, to all or to consoles under some policies. */
   public static List<String> faults(Definition definition, Policies policies) {
-    var fitness = new Fitness(definition, policies);
+    var fitness = new Fitness(definition, definition.seesAll() ? Policies.NONE : policies);
+    Coverage.Gaps gaps = Coverage.gapsOf(definition, policies);
+    if (!gaps.isEmpty()) {
+      fitness.faults.add(gaps.message() + REMEDIES);
+    }
     switch (definition) {
       case Definition.Query query -> fitness.check("", query.member(), Policies.Use.NAMED, false);
       case Definition.Write write -> fitness.check(write);

@@ -34,6 +34,7 @@ public record Panel(
   private boolean hasPoliciesOf(Definitions definitions) {
     return policiesAt == definitions.policiesRevision()
         && Objects.equals(
-            Policies.parameterOf(member), definitions.policies().parameter(Caller.useOf(asked)));
+            Policies.parameterOf(member),
+            Caller.policiesFor(asked, definitions).parameter(Caller.useOf(asked)));
   }
 }

@@ -215,8 +215,10 @@ class CommitEncoderTest {
   private static void define(Graph graph, String write, String query) {
     Map<String, @Nullable Definition> definitions =
         Map.of(
-            "write", new Definition.Write(Commit.of(new Change.Cypher(new Member(write))), true),
-            "query", new Definition.Query(new Member(query), true));
+            "write",
+            new Definition.Write(Commit.of(new Change.Cypher(new Member(write))), true).marked(),
+            "query",
+            new Definition.Query(new Member(query), true));
     graph.apply(0, List.of(CommitCodec.defining(definitions, true)));
   }
 

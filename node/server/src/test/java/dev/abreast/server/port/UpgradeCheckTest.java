@@ -217,7 +217,7 @@ class UpgradeCheckTest {
   }
 
   private void define(Commit write) {
-    Definition definition = new Definition.Write(write, true);
+    Definition definition = new Definition.Write(write, true).marked();
     graph.apply(0, List.of(CommitCodec.defining(Map.of("write", definition), true)));
   }
 

@@ -132,10 +132,10 @@ public final class Bank {
   }
 
   /** One version of the queries, as a file for {@code abreast define} has them. */
-  public static Map<String, Map<String, String>> definitions(int version) {
-    var definitions = new LinkedHashMap<String, Map<String, String>>();
+  public static Map<String, Map<String, Object>> definitions(int version) {
+    var definitions = new LinkedHashMap<String, Map<String, Object>>();
     for (Panel panel : Panel.values()) {
-      definitions.put(panel.name(), Map.of("query", panel.text(version)));
+      definitions.put(panel.name(), Map.of("query", panel.text(version), "console", false));
     }
     return definitions;
   }

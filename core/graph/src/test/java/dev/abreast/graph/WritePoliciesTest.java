@@ -1,0 +1,158 @@
+package dev.abreast.graph;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.cypher.Policies;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Definition;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Member;
+import dev.abreast.model.Outcome;
+import dev.abreast.model.Update;
+import dev.abreast.model.VertexId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a console's commit writes must pass the policies' conditions, before it and after it. */
+final class WritePoliciesTest {
+  private static final String OWN = "this.owner = $auth.sub";
+
+  private static final Policies POLICIES =
+      Policies.among(
+          List.of(
+              new Definition.Policy(false, "Load", OWN).restated(),
+              new Definition.Policy(false, "Post", "true", OWN),
+              new Definition.Policy(false, "User", "true", "false"),
+              new Definition.Policy(false, "Old", OWN),
+              new Definition.Policy(false, "Odd", "true", "1 / this.n > 0"),
+              new Definition.Policy(false, "Depot", "(this)<-[:SEES]-(:User {id: $auth.sub})")
+                  .restated(),
+              new Definition.Policy(false, "Zone", "true", "EXISTS { (:Key {code: this.code}) }"),
+              new Definition.Policy(true, "SEES", "true").restated(),
+              new Definition.Policy(true, "LIKES", "true", "startNode(this).id = $auth.sub")));
+
+  private static final VertexId BO = new VertexId("User", "bo");
+  private static final VertexId OWN_POST = new VertexId("Post", 1L);
+
+  @AutoClose private final Statements store = new Statements();
+
+  @BeforeEach
+  void fill() {
+    store.run(
+        """
+        CREATE (ann:User {id: 'ann'})-[:SEES]->(:Depot {id: 1}), (:Old {id: 1, owner: 'ann'}),
+          (:Load {id: 1, owner: 'ann'}), (:Load {id: 2, owner: 'bo'}), (:Thing:Load {id: 3, owner: 'ann'}),
+          (:User {id: 'bo'})-[:LIKES]->(p:Post {id: 1, owner: 'ann'})<-[:LIKES]-(ann), (:Post {id: 2, owner: 'bo'})
+        """);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          MATCH (l:Load) SET l += {kg: 1} @
+          MATCH (l:Load) SET l += {owner: 'bo'} @ Load
+          MATCH (l:Load) SET l = {kg: 1} @ Load
+          MATCH (l:Load) SET l.owner = 'bo' SET l.owner = 'ann' @
+          MATCH (l:Load {id: 3}) REMOVE l:Load @ Load
+          MATCH (l:Load) DELETE l @
+          CREATE (:Load {owner: 'bo'}) @ Load
+          CREATE (l:Load {owner: 'bo'}) DELETE l @
+          MATCH (p:Post {id: 2}) SET p.owner = 'ann' @ Post
+          MATCH (p:Post {id: 2}) DELETE p @ Post
+          MATCH (l:Load {id: 1}) SET l:User @ User
+          MATCH (o:Old) SET o.owner = 'bo' @
+          CREATE (:Odd {n: 0}) @ Odd
+          CREATE (:Depot) @ Depot
+          MATCH (u:User {id: 'ann'}) CREATE (d:Depot) CREATE (u)-[:SEES]->(d) @
+          MATCH (d:Depot) DETACH DELETE d @
+          MATCH (u:User {id: 'ann'}), (p:Post {id: 2}) CREATE (u)-[:LIKES]->(p) @
+          MATCH (u:User {id: 'bo'}), (p:Post {id: 2}) CREATE (u)-[:LIKES]->(p) @ LIKES
+          MATCH (:User {id: 'bo'})-[e:LIKES]->() SET e.n = 1 @ LIKES
+          MATCH (:User {id: 'bo'})-[e:LIKES]->() DELETE e @ LIKES
+          MATCH (p:Post {id: 1}) DETACH DELETE p @ LIKES
+          """)
+  void aStatementIsRefusedByThePolicyThatItBreaks(String statement, String broken) {
+    long revision = store.leader.graph.revision();
+
+    Outcome outcome = store.commit(asAnn(statement(statement)));
+
+    if (broken == null) {
+      assertThat(outcome).isInstanceOf(Committed.class);
+    } else {
+      assertRefusedFor(broken, outcome);
+      assertThat(store.leader.graph.revision()).isEqualTo(revision);
+    }
+  }
+
+  @Test
+  void plainChangesAreTestedToo() {
+    Update count = Update.setting(Map.of("n", 1L));
+    assertThat(store.commit(asAnn(new Change.Put(OWN_POST, count)))).isInstanceOf(Committed.class);
+    assertRefusedFor("User", store.commit(asAnn(new Change.Put(BO, count))));
+    for (Change change :
+        List.of(
+            new Change.Delete(OWN_POST),
+            new Change.Link(new EdgeId(BO, "LIKES", OWN_POST), count),
+            new Change.Unlink(new EdgePattern(null, "LIKES", OWN_POST)),
+            new Change.Unlink(new EdgePattern(BO, "LIKES", OWN_POST)))) {
+      assertRefusedFor("LIKES", store.commit(asAnn(change)));
+    }
+  }
+
+  @Test
+  void onlyTheEndsOfTheWholeCommitCountAndItsResultsAreItsStatements() {
+    Outcome outcome =
+        store.commit(
+            asAnn(
+                statement("CREATE (:Load {id: 4}) RETURN 1"),
+                new Change.Put(new VertexId("Load", 4L), Update.setting(Map.of("owner", "ann")))));
+
+    assertThat(((Committed) outcome).results()).hasSize(1);
+  }
+
+  @Test
+  void aConditionUsesAnIndexAndALargeBatchFits() {
+    store.run("UNWIND range(1, 2000) AS i CREATE (:Key {code: i}), (:Zone {code: i})");
+
+    assertThat(store.commit(asAnn(statement("MATCH (z:Zone) SET z.n = 1"))))
+        .isInstanceOf(Committed.class);
+    assertRefusedFor("Zone", store.commit(asAnn(statement("MATCH (z:Zone) SET z.code = -1"))));
+  }
+
+  private static void assertRefusedFor(String name, Outcome outcome) {
+    assertThat(outcome)
+        .isInstanceOfSatisfying(
+            Failure.class,
+            failure -> {
+              assertThat(failure.code()).as(failure.message()).isEqualTo(ErrorCode.FORBIDDEN);
+              assertThat(failure.message()).contains("`" + name + "`");
+              assertThat(failure.index()).isEqualTo(Failure.NONE);
+            });
+  }
+
+  private static Change statement(String text) {
+    return new Change.Cypher(
+        POLICIES.applyTo(new Member(text, Map.of("auth.sub", "ann")), Policies.Use.NAMED));
+  }
+
+  private static Commit asAnn(Change... changes) {
+    List<Change> all = new ArrayList<>(List.of(changes));
+    all.add(new Change.Cypher(requireNonNull(POLICIES.writeRules()).check(_ -> "ann")));
+    return new Commit(List.of(), all);
+  }
+}

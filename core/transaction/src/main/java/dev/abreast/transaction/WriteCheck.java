@@ -1,0 +1,235 @@
+package dev.abreast.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.Policies;
+import dev.abreast.cypher.WritingQuery;
+import dev.abreast.cypher.syntax.Literals;
+import dev.abreast.cypher.value.Edition;
+import dev.abreast.cypher.value.Entity;
+import dev.abreast.cypher.value.QueryError;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.Cache;
+import dev.abreast.model.Change;
+import dev.abreast.model.Definition;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Member;
+import dev.abreast.model.VertexId;
+import dev.abreast.transaction.Data.Edge;
+import dev.abreast.transaction.Data.Vertex;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tests what a console's commit has written against the {@link dev.abreast.cypher.WriteRules}. Each
+ * vertex and edge that a change names, or that goes with a deleted vertex, must pass in the graph
+ * that the commit leaves and in the one that it began on, wherever it exists. The tests read as any
+ * query does, so the commit depends on what they read, and pays for it.
+ */
+final class WriteCheck {
+  private static final int CACHED_CHARS = 1 << 19;
+
+  private static final Cache<String, Rules> recent = new Cache<>(CACHED_CHARS);
+
+  /**
+   * The compiled conditions, without those that are {@code true}.
+   *
+   * @param declared each label that has a policy
+   */
+  private record Rules(
+      Map<String, Program> labels,
+      Map<String, Program> types,
+      Set<String> declared,
+      List<Program> indexed) {}
+
+  private final Rules rules;
+  private final Map<String, @Nullable Object> claims;
+  private final Budget budget;
+
+  private final Set<VertexId> vertices = new LinkedHashSet<>();
+  private final Set<EdgeId> edges = new LinkedHashSet<>();
+  private final Set<VertexId> deleted = new HashSet<>();
+
+  /** The vertices that the commit leaves with no label that has a policy. */
+  private final Set<VertexId> undeclared = new HashSet<>();
+
+  WriteCheck(Member statement, Budget budget) {
+    this.budget = budget;
+    claims = statement.params();
+    rules = rulesOf(requireNonNull(Policies.parameterOf(statement)));
+  }
+
+  private static Rules rulesOf(String parameter) {
+    Rules rules = recent.get(parameter);
+    if (rules == null) {
+      Policies conditions = Policies.decode(parameter).policies();
+      Map<String, Program> labels = compile(conditions.labels(), false);
+      Map<String, Program> types = compile(conditions.types(), true);
+      List<Program> indexed =
+          Stream.concat(labels.values().stream(), types.values().stream())
+              .filter(each -> !each.indexes.isEmpty() || !each.rivalIndexes.isEmpty())
+              .toList();
+      rules = new Rules(labels, types, conditions.labels().keySet(), indexed);
+      recent.put(parameter, rules, parameter.length());
+    }
+    return rules;
+  }
+
+  private static Map<String, Program> compile(Map<String, String> conditions, boolean isOfEdges) {
+    Map<String, Program> programs = new TreeMap<>();
+    conditions.forEach((name, text) -> {
+      if (!text.equals(Definition.Policy.PUBLIC)) {
+        var checked = new WritingQuery(Policies.parse(text, isOfEdges), List.of());
+        programs.put(name, new Program(checked, Edition.NEWEST));
+      }
+    });
+    return programs;
+  }
+
+  /** The conditions that would use an index. */
+  List<Program> indexedPrograms() {
+    return rules.indexed;
+  }
+
+  /** Takes each of the commit's changes, before it applies. */
+  void note(Change change, Reader reader) {
+    switch (change) {
+      case Change.Put(VertexId id, _) -> note(id, vertices);
+      case Change.Delete(VertexId id) -> {
+        note(id, vertices);
+        note(id, deleted);
+      }
+      case Change.Link(EdgeId id, _) when rules.types.containsKey(id.type()) -> note(id, edges);
+      case Change.Unlink(EdgePattern pattern) when rules.types.containsKey(pattern.type()) ->
+          matches(pattern, reader).forEach(id -> note(id, edges));
+      default -> {}
+    }
+  }
+
+  private <T> void note(T id, Set<T> touched) {
+    if (touched.add(id)) {
+      budget.take(HeapBytes.TRACKED);
+    }
+  }
+
+  private static List<EdgeId> matches(EdgePattern pattern, Reader reader) {
+    VertexId from = pattern.from();
+    VertexId to = pattern.to();
+    String key = pattern.key();
+    if (from != null && to != null && key != null) {
+      return List.of(new EdgeId(from, pattern.type(), to, key));
+    }
+    Vertex near = find(from != null ? from : requireNonNull(to), reader);
+    Vertex far = from == null || to == null ? null : find(to, reader);
+    if (near == null || (far == null && from != null && to != null)) {
+      return List.of();
+    }
+    List<Edge> listed =
+        far == null
+            ? reader.edges(near, pattern.type(), from != null)
+            : reader.edgesBetween(near, pattern.type(), far);
+    return listed.stream().map(Edge::id).filter(id -> key == null || key.equals(id.key())).toList();
+  }
+
+  private static @Nullable Vertex find(VertexId id, Reader reader) {
+    return reader.find(id.label(), id.id());
+  }
+
+  /**
+   * Runs the tests, once the commit has made all its changes.
+   *
+   * @throws AbreastException {@code forbidden}, which names only a label or a type
+   */
+  void run(Transaction after) {
+    if (!vertices.isEmpty() || !edges.isEmpty()) {
+      new Pass(after, false).testAll();
+      new Pass(after.rewound(rules.indexed), true).testAll();
+    }
+  }
+
+  /** The tests on one of the two graphs. */
+  private final class Pass {
+    private final Transaction transaction;
+    private final Reader reader;
+    private final boolean isBefore;
+    private final Map<Program, Run> runs = new HashMap<>();
+
+    Pass(Transaction transaction, boolean isBefore) {
+      this.transaction = transaction;
+      this.isBefore = isBefore;
+      reader = transaction.reader;
+    }
+
+    void testAll() {
+      for (VertexId id : vertices) {
+        Vertex vertex = find(id, reader);
+        if (vertex != null) {
+          test(vertex);
+        }
+      }
+      for (EdgeId id : edges) {
+        Vertex from = find(id.from(), reader);
+        Vertex to = find(id.to(), reader);
+        Edge edge =
+            from == null || to == null
+                ? null
+                : transaction.data.find(from, id.type(), to, id.key());
+        if (edge != null) {
+          test(edge);
+        }
+      }
+    }
+
+    private void test(Vertex vertex) {
+      List<String> labels = new ArrayList<>(List.of(vertex.id().label()));
+      labels.addAll(reader.otherLabels(vertex));
+      if (!isBefore && labels.stream().noneMatch(rules.declared::contains)) {
+        note(vertex.id(), undeclared);
+      }
+      for (String label : labels) {
+        Program condition = rules.labels.get(label);
+        if (condition != null && (undeclared.contains(vertex.id()) || !holds(condition, vertex))) {
+          throw refusal("label", label);
+        }
+      }
+      if (isBefore && !rules.types.isEmpty() && deleted.contains(vertex.id())) {
+        reader.edges(vertex, null, true).forEach(this::test);
+        reader.edges(vertex, null, false).forEach(this::test);
+      }
+    }
+
+    private void test(Edge edge) {
+      Program condition = rules.types.get(edge.type());
+      if (condition != null && !holds(condition, edge)) {
+        throw refusal("edge type", edge.type());
+      }
+    }
+
+    /** A condition that fails does not hold, and its error could quote a hidden value. */
+    private boolean holds(Program condition, Entity element) {
+      Run run = runs.computeIfAbsent(condition, _ -> new Run(condition, claims, transaction));
+      try {
+        return condition.accepts(run, element);
+      } catch (QueryError _) {
+        return false;
+      }
+    }
+  }
+
+  private static AbreastException refusal(String kind, String name) {
+    return new AbreastException(
+        ErrorCode.FORBIDDEN,
+        "the policy for the %s %s does not allow this write; nothing was applied"
+            .formatted(kind, Literals.quote(name)));
+  }
+}
