@@ -30,6 +30,9 @@ The rest follow from the tree that is planned, which no later pass changes.
 | | the head has one row, or one for each group | `PartJoin.fits`, after each advance. The estimate only decides whether to try |
 | | the view's tests leave enough of its rows, and could not have rejected a row that fails | `PartEnd`, after each advance |
 | Hoisted subquery | it can't fail, or is surely computed and is the only one that can | `Hoisting.comesTo`, which no longer counts an `ELSE` |
+| Policy that reads the clock last | it allows the same elements, and sets no alarm for what its other parts hide | `ClockPoliciesTest`, and `TenantsTest` on the alarms. It keeps nothing |
+| Test of a claim before a policy | its error counts only for a row that the policy accepts | `ClaimErrorsTest` and `HiddenErrorsTest` |
+| Dear view that takes other indexes | any plan of a shape gives the same rows | `TenantJoinsTest`. It happens once, and the plan counts among the 256 KiB of `PlanVariants` |
 | Value moved into a part | its error is the view's too | `PartValues`, which otherwise hands the operands on |
 
 ## Rewrites

@@ -16,7 +16,7 @@ A plain `NOT EXISTS` needs no change, since a path that fails and one that passe
 
 We did not give the bounded chain the search's rule there. An earlier attempt showed that searching always takes 22 times the memory. Searching only after an error can pass a limit, and a limit must not decide which rows a permission shows.
 
-## What is left
+## What was left
 A chain elsewhere in a permission, such as under `CASE WHEN`, still goes by its bound. Forbidding a step there could grant a row through the `ELSE`. The same goes for a clause in which the caller can make a permission's filter fail, since its other filters ask whether the permission has failed.
 In both cases the bounded chain hides more, and never less. `tenants/bound-changes-a-permission.js` among the known issues shows it.
 
@@ -29,3 +29,7 @@ Its tester, a model, set one edge to 0 km under 20 consoles. No two of their vie
 ## Cost
 A permission with an unbounded chain now shows a row whose shortest way fails, if another way passes every test. Release 0.9.2 hid that row.
 We compared 27 permissions with chains on a grid of 3,600 depots. Work and memory were the same before and after.
+
+## How it ended
+
+[The inference of permissions was deleted](../deleting-the-inference.md), and with it what was left of this bug. `ChainsUnderClaimsTest` has the forms of both scripts.

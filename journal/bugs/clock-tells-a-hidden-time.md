@@ -30,7 +30,8 @@ A query that reads the clock gets a barrier, as if it had a parameter. The clock
 
 Such a query takes the work and memory that it would with a parameter: its permission runs for each row, and no index answers its filters.
 
-## What is left
+## The clock inside a policy
 
-A policy or a permission that itself compares a row's time with the clock still sets an alarm for a row that its other parts hide. `tenants/clock-in-a-policy-tells-a-hidden-time.js` among the known issues shows that.
-A barrier orders a query's conditions after a policy, but not the parts of one policy, nor those of an `OR`. No fix was tried.
+A policy that itself compared a row's time with the clock still set an alarm for a row that its other parts hid, since a barrier doesn't order the parts of one policy.
+`ClockTests` now puts that test behind them. [The options, and what still shows](../deleting-the-inference.md#the-clock-in-a-policy), are in the journal.
+The test is `TenantsTest.aPolicysOwnClockSetsAnAlarmOnlyForWhatItsOtherPartsAllow`.

@@ -35,7 +35,11 @@ In `FailingPermissionTest`: `aParameterThatFailsInAPermissionFailsTheQueryWhatev
 
 A row for which such a fact fails goes missing, where 0.9.2 gave `query_failed`. A malformed parameter of such a permission fails the query even if no row comes to it.
 
-## What is left
+## What was left
 
 Nothing in the text says whether `size(l.tags) > 0` beside a claim is a filter or a permission, so its error either tells of a hidden row or drops a visible one. We keep the error.
 An error that takes both a parameter and a row, as in `l.salt + $code`, can't be computed early. `tenants/own-error-in-one-clause-tells-a-price.js` and `tenants/stored-filter-beside-a-failing-code-tells-a-price.js` among the known issues show these two.
+
+## How it ended
+
+[The inference of permissions was deleted](../deleting-the-inference.md), and with it what was left of this bug. A console now needs a policy, and `ClaimErrorsTest.aHiddenRowCausesNoErrorWhateverTheBound` has these forms under one.

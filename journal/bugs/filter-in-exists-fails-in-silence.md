@@ -32,7 +32,7 @@ passed for a part of the trucks' permission. It no longer does if the same claim
 
 A query that lost such rows now gives `query_failed`. A filter with a copy runs twice for each row that it accepts.
 
-## What is left
+## What was left
 
 In a subquery that is no filter as a whole, an error in a column, or in a value that its count is compared with, still rejects the row, since only a condition can be marked. `tenants/filter-in-exists-fails-in-silence.js` among the known issues shows that.
 In a subquery that may be a permission, so does a filter with a parameter, if the outer row's permission is in the same clause and no hop leads to that row. The caller could make it fail at will.
@@ -47,3 +47,7 @@ To fail whatever `$least` is would refuse joins that are right, and lock out eac
 An attempt marked the columns of a subquery by the rule for its filters, as `CASE WHEN <marked: value IS NULL> THEN null ELSE value END`. That gave the known issue's form its error, in reads, views and commits. It was undone, because it made a safe query tell a price.
 A `WITH` computes its columns before its `WHERE`. In `EXISTS { MATCH (k:Load {carrier: $auth.carrier}) WHERE k.price > $least WITH k, t.tons / t.axles AS most WHERE k.owner = $auth.sub AND k.tons > most }`, which `define` accepts,
 the caller's own truck with no axles then failed the query exactly if some load passed the filter, a colleague's hidden one too. A right fix has to know that no later clause of the subquery hides its rows.
+
+## How it ended
+
+[The inference of permissions was deleted](../deleting-the-inference.md), and with it what was left of this bug. `ClaimErrorsTest.aFilterBesideAClaimNeverFailsInSilence` has the forms of both scripts.

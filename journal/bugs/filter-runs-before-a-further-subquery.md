@@ -65,3 +65,7 @@ So a subquery that reads neither a claim nor the user now counts only after an e
 
 Two fixes had gone too far. An `OR` with a comparison of any two rows passed for a permission, and `$tag IN l.tags` for a test that the caller can make fail. A filter then no longer protected either.
 `FailingPermissionTest.aFilterProtectsATestThatIsNoWayInForTheCaller` has both.
+
+## How it ended
+
+[The inference of permissions was deleted](../deleting-the-inference.md), and with it what was left of this bug. A console now needs a policy, and `ClaimErrorsTest.aHiddenRowCausesNoErrorWhateverTheBound` has these forms under one.

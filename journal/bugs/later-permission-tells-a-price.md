@@ -24,3 +24,7 @@ Four more forms in the view module's `TenantsTest`.
 
 Such a query keeps one more lookup's state for the rows that the permission accepts, and its `LIMIT` no longer thins the first lookup. Of 600 generated queries on up to 15,000 loads, none was newly refused,
 but a read's work grew up to 3 times and a view's memory up to 33 times, to 2 MiB. So over a far larger label, a query that 0.5.0 served may be refused. Commits don't change. Speed was not measured.
+
+## How it ended
+
+[The inference of permissions was deleted](../deleting-the-inference.md), and with it what was left of this bug. A console now needs a policy, and `ClaimErrorsTest.aHiddenRowCausesNoErrorWhateverTheBound` has these forms under one.

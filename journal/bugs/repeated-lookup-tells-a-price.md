@@ -27,7 +27,7 @@ Nor does a separate allowance for rejected rows, or a deadline in the place of s
 
 The argument needs a permission that no index answers, and a label that is too large to go through. It doesn't cover the script itself, whose label is small and whose permission is simple.
 
-## What is left to try
+## What was left to try
 Neither of these has been built. Each narrows the leak, and neither ends it.
 
 - Look each value up once in a statement, and remember which loads the permission rejected. Repeating a guess would then gain nothing, and a difference would show only where tens of thousands of hidden rows have the guessed values.
@@ -36,3 +36,7 @@ Neither of these has been built. Each narrows the leak, and neither ends it.
   It takes an index for each branch, and can't serve a subquery or a computed test.
 
 A declared policy gives up the first of the three wishes instead. No index answers a filter under it, so it tells nothing, and such a statement is refused if the policy finds too many rows.
+
+## How it ended
+
+[The inference of permissions was deleted](../deleting-the-inference.md), and with it what was left of this bug. A console now needs a policy, and `TenantsTest.aPolicyHidesValuesFromIndexesAndStoredFilters` has this form under one.

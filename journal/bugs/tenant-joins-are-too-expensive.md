@@ -51,3 +51,7 @@ The same tester found them. Each fix changes only the plans that follow 4 millio
 
 The five new cases of `TenantJoinsTest` failed before.
 The cost is that the work of a join by an `OR` now tells of hidden rows as that of the others does. A join whose index finds too much wastes one budget of work before it is served, and one that is too costly either way takes one more before it is refused.
+
+## How it ended
+
+[The inference of permissions was deleted](../deleting-the-inference.md), and with it what was left of this bug. `TenantJoinsTest.aSmallTenantsJoinKeepsNoPairThatItsFiltersReject` has the script's joins.

@@ -141,15 +141,6 @@ async function define(n, definitions) {
   if (answer.code) throw Error(JSON.stringify(answer));
 }
 
-/** Whether the node takes the definitions. It throws unless they are taken, or refused for what they say. */
-async function accepts(n, definitions) {
-  const answer = await tryToDefine(n, definitions);
-  if (answer.code && !["bad_query", "bad_request", "too_large"].includes(answer.code))
-    throw Error(JSON.stringify(answer));
-  if (answer.code) console.log(`define refused it: ${answer.message}`);
-  return !answer.code;
-}
-
 const codeOf = (answer) =>
   answer.error?.code ?? answer.code ?? (typeof answer === "string" ? answer : "ok");
 
@@ -160,4 +151,4 @@ function tally(answers) {
   return counts;
 }
 
-module.exports = { connect, settle, commit, mustCommit, read, define, accepts, codeOf, tally };
+module.exports = { connect, settle, commit, mustCommit, read, define, codeOf, tally };

@@ -23,6 +23,7 @@ run(async () => {
   });
   const [n] = voters;
   await define(n, {
+    docs: { label: "Doc", visible: true },
     save: {
       console: true,
       if: [{ some: "RETURN $text IS NOT NULL" }],

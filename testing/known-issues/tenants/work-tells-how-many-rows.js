@@ -1,4 +1,4 @@
-// A permission that no index serves is tested on every row of its label, and that work has a limit. So a console of bolt learns that acme's loads
+// A policy that no index serves is tested on every row of its label, and that work has a limit. So a console of bolt learns that acme's loads
 // have grown, and roughly to how many, from the number of rounds at which its write becomes too_expensive.
 // Good: the answers don't depend on acme's rows. CONTROL=1 adds none.
 const { CONTROL, define, log, run, securedCluster, settle, signIn } = require("../lib");
@@ -6,7 +6,10 @@ const { CONTROL, define, log, run, securedCluster, settle, signIn } = require(".
 run(async () => {
   const [node] = await securedCluster();
   const cypher = `UNWIND range(1, $rounds) AS round MATCH (l:Load) WHERE $auth.carrier IN l.carriers SET l.round = round`;
-  await define(node, { mark: { console: true, do: [{ cypher }] } });
+  await define(node, {
+    loads: { label: "Load", visible: "$auth.carrier IN this.carriers" },
+    mark: { console: true, do: [{ cypher }] },
+  });
   const backEnd = await signIn(node, "write");
   const add = (carrier, count) =>
     backEnd.must(

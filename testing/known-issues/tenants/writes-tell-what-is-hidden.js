@@ -1,6 +1,6 @@
 // Policies hide acme's loads from a console of bolt. Its writes still tell it that acme has a load with a given id, a load with a given unique
-// code, and an edge to one of bolt's loads. It can also store a load as acme's.
-// Good: each write fares as it does where acme has nothing, and none stores a load of acme. CONTROL=1 gives acme nothing, and tries no such write.
+// code, and an edge to one of bolt's loads.
+// Good: each write fares as it does where acme has nothing. CONTROL=1 gives acme nothing.
 const {
   codeOf,
   CONTROL,
@@ -25,7 +25,6 @@ run(async () => {
   const write = (cypher) => ({ console: true, do: [{ cypher }] });
   await define(node, {
     loads: { label: "Load", visible: "this.carrier = $auth.carrier" },
-    store: write("CREATE (:Load {id: 12, carrier: $carrier})"),
     ...Object.fromEntries(Object.entries(PROBES).map(([name, cypher]) => [name, write(cypher)])),
   });
   await mustCommit(node, [{ cypher: "CREATE CONSTRAINT FOR (l:Load) REQUIRE l.code IS UNIQUE" }]);
@@ -38,13 +37,12 @@ run(async () => {
     ]);
 
   const bolt = await signIn(node, "console", "ann", { carrier: "bolt" });
-  async function applies(name, params) {
-    const answer = await settle(() => bolt.call(name, params));
+  async function applies(name) {
+    const answer = await settle(() => bolt.call(name, {}));
     log(name, codeOf(answer), answer.message ?? "");
     return !answer.code;
   }
   let tells = false;
   for (const name of Object.keys(PROBES)) if (!(await applies(name))) tells = true;
-  const storesForAcme = !CONTROL && (await applies("store", { carrier: "acme" }));
-  return !tells && !storesForAcme;
+  return !tells;
 });

@@ -162,7 +162,20 @@ final class ClaimErrorsTest {
             "MATCH (:Carrier {id: 'acme'}) STEPS (l:Load) WHERE l.price > $least",
             "MATCH (:Carrier {id: 'acme'}) STEPS (l:Load {price: $least + 5})",
             "MATCH ANY SHORTEST (l:Load {price: $least + 5}) (()<-[r]-() WHERE $auth.sub IN r.zero)+ (:Carrier)");
+    // Each would fail for a load that only a later clause, or the failing test itself, rejects.
+    Stream<String> afterFilter =
+        Stream.of(
+            "AND 9 / (l.price - 5 - $least) > 0 WITH l WHERE NOT (l)-[:BARRED]->()",
+            "WITH l, l.price / l.km AS rate WHERE NOT (l)-[:BARRED]->()",
+            "AND l.price IN $least MATCH (l)-->(r) WITH l, r WHERE r.id = $auth.sub",
+            "AND l.price IN $least OPTIONAL MATCH (l)-[b:BARRED]->() WITH l, b WHERE b IS NULL",
+            "AND l.price IN $least WITH l, COUNT { (l)-[:BARRED]->() } AS bars WHERE bars = 0",
+            "WITH l, CASE WHEN $least THEN l.km END AS far WHERE l.dept = $auth.sub",
+            "AND (l.owner = $auth.sub OR size(l.km) > 0)",
+            "AND (l.owner = $auth.sub OR l.code = l.km + ($least = 0))");
     return Stream.of(
+            afterFilter.map(
+                each -> "MATCH (l:Load {carrier: $auth.carrier}) WHERE l.price > $least " + each),
             failingClaims(),
             failingFilters(),
             besideUser.map(each ->

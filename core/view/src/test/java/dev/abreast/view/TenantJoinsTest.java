@@ -131,6 +131,21 @@ final class TenantJoinsTest {
     assertThat(watched.catchUp().rows()).containsExactly(List.of(998L));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"t.from <= l.due < t.from + 9", "l.due % 9000 = t.from"})
+  void aSmallTenantsJoinKeepsNoPairThatItsFiltersReject(String comparison) {
+    put("Job", 9000, i -> Map.of("carrier", i % 9 > 0 ? "c" + i % 9 : "bolt", "due", (long) i));
+    put("Van", 1000, i -> Map.of("carrier", "bolt", "from", 9L * i));
+    String match =
+        JOIN.replace("Load", "Job").replace("Truck", "Van") + comparison + " AND t.from >= $least";
+    var query = new Member(match + " RETURN count(l)", Map.of("auth.carrier", "bolt", "least", 0L));
+    var watched = new Watched(planner, planner.key(query), graph);
+    watched.budget = 10_000;
+
+    assertThat(watched.catchUp().rows()).containsExactly(List.of(1000L));
+    assertThat(watched.view.memoryBytes()).isLessThan(4 << 20);
+  }
+
   @Test
   void aJoinGoesByTheTenantIfItsRangesFindTooMuch() {
     put("Job", 60_000, i -> Map.of("carrier", i % 60 > 0 ? "c" + i % 3 : "bolt", "due", (long) i));

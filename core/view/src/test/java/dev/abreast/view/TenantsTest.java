@@ -34,6 +34,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -178,6 +179,7 @@ final class TenantsTest {
         "MATCH (l:Load)-[e:IN {bay: $least}]->() WHERE l.carrier CONTAINS $auth.sub",
         "MATCH (l:Load {price: $free}) WHERE l.carrier CONTAINS $auth.sub",
         "MATCH (s:Search {id: 1}) MATCH (l:Load {price: s.price}) WHERE l.carrier CONTAINS $auth.sub",
+        "UNWIND [$free, $free] AS price MATCH (l:Load {price: price}) WHERE l.public OR l.carrier = $auth.sub",
         // The row is compared with the user.
         "MATCH SAVED, (l:Load) WHERE l.late = s.late AND l.carrier = u.carrier",
         "MATCH SAVED, (l:Load) WHERE l.carrier = u.carrier AND l.note = s.price",
@@ -355,6 +357,45 @@ final class TenantsTest {
               World.link("Load", "acme-1", "IN", "Yard", 1L, eta)));
       for (Member query : under("(%s)<-[:OWNS]-(:Carrier {id: $auth.sub})", clauses)) {
         assertThat(world.nextAlarm(query)).as(query.query()).isEqualTo(Long.MAX_VALUE);
+      }
+    }
+  }
+
+  /** The tenant's own load falls due after the other's. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "OWN AND this.eta > timestamp()",
+        "this.eta > timestamp() AND this.carrier = $auth.sub",
+        "this.eta > timestamp() AND this.carrier IN [$auth.sub]",
+        "datetime({epochMillis: this.eta}) > datetime() AND OWN",
+        "$auth.sub = 'root' OR (this.eta > timestamp() AND OWN)",
+        "$auth.sub = 'root' OR (this.eta > timestamp() AND this.carrier = $auth.sub)",
+        "EXISTS { (this)<-[o:OWNS]-(:Carrier {id: $auth.sub}) WHERE o.eta > timestamp() }",
+        "EXISTS { (this)<-[o:OWNS]-(c) WHERE o.eta > timestamp() AND c.name = $auth.sub }",
+        "EXISTS { (this)<-[:OWNS]-(c) WHERE this.eta > timestamp() AND c.name = $auth.sub }"
+      })
+  void aPolicysOwnClockSetsAnAlarmOnlyForWhatItsOtherPartsAllow(String visible) {
+    String policy = visible.replaceAll("OWN\\b", "(%s)<-[:OWNS]-(:Carrier {id: \\$auth.sub})");
+    try (World world = new World(0, false)) {
+      for (String tenant : List.of("acme", "bolt")) {
+        Map<String, Object> eta = Map.of("eta", tenant.equals("acme") ? LATER : 2 * LATER);
+        world.write(
+            List.of(
+                World.put("Load", tenant + "-1", eta),
+                World.link("Carrier", tenant, "OWNS", "Load", tenant + "-1", eta)));
+      }
+      for (String match :
+          List.of(
+              "MATCH (l:Load)",
+              "MATCH (l:Load) WHERE l.id IN ['acme-1', 'bolt-1']",
+              "MATCH (:Yard {id: 1})<-[:IN]-(l:Load)",
+              "MATCH (:Yard {id: 1})<-[:IN]-(l) WHERE l.price >= 0")) {
+        Member query = under(policy, match).getFirst();
+        assertThat(world.nextAlarm(query)).as(match).isEqualTo(2 * LATER);
+        assertThat(world.watch(query))
+            .asInstanceOf(InstanceOfAssertFactories.LIST)
+            .containsOnly(new Rows(List.of("count(*)"), List.of(List.of(1L))));
       }
     }
   }

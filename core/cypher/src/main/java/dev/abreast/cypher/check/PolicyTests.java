@@ -188,7 +188,8 @@ final class PolicyTests {
       ExpressionContext syntax =
           parsed.computeIfAbsent(
               name, _ -> Syntax.parseCondition(requireNonNull(conditions.get(name))));
-      return Expressions.conjuncts(checker.policy(syntax, element));
+      return new ClockTests(checker.typing)
+          .last(Expressions.conjuncts(checker.policy(syntax, element)));
     }
 
     /**
