@@ -49,6 +49,14 @@ The rest follow from the tree that is planned, which no later pass changes.
 We read the uses of estimates in the rules that tune, and found only those two in which one decided an answer: the total with no keys, and the list that is too large.
 We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules and parts were random numbers, and no answer changed.
 
+## Coverage and the test of writes
+
+| Mechanism | It assumes that | Made sure of by |
+| --- | --- | --- |
+| `Coverage` | a text can name a label or type only in the grammar's rule `labels` | walking the whole parse tree, and `CoverageTest`. What a pattern finds is tested by `Sealing` in any case. Its two caches hold 2M characters each |
+| `WriteCheck` | every change of a commit passes through `Transaction` | its statement being the last, and `RandomWritePoliciesTest`, which compares whole graphs |
+| | the graph before the commit is the one that its statements ran on | `Draft.rewind`, which takes the draft's own source. Its sets count against the commit's memory, and its cache holds 512K characters |
+
 ## Three faults of the unreleased 0.10.0
 
 | Fault | In 0.9.0 |

@@ -44,6 +44,7 @@ final class RandomWritePoliciesTest {
           "MERGE (v:%s {id: $i}) SET v.n = $j, v.stamp = $stamp",
           "MATCH (v:%s {id: $i}), (w:%s {id: $j}) MERGE (v)-[e:R]->(w) SET e.n = $j, e.stamp = $stamp",
           "MATCH (:%s {id: $i})-[e]->(:%s) SET e.n = $j, e.stamp = $stamp",
+          "MATCH (v:%s {id: $i})-[e]-(), (w:%s {id: $j}) DELETE e MERGE (v)-[f:S]->(w) SET f.stamp = $stamp",
           "MATCH (:%s {id: $i})<-[e]-(:%s) DELETE e");
 
   private int allowed;

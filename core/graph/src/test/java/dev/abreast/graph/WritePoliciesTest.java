@@ -80,6 +80,9 @@ final class WritePoliciesTest {
           CREATE (:Depot) @ Depot
           MATCH (u:User {id: 'ann'}) CREATE (d:Depot) CREATE (u)-[:SEES]->(d) @
           MATCH (d:Depot) DETACH DELETE d @
+          MATCH ()-[e:SEES]->(:Depot) DELETE e @
+          MATCH ()-[e:SEES]->(d:Depot), (u:User {id: 'bo'}) CREATE (u)-[:SEES]->(d) @
+          MATCH ()-[e:SEES]->(d:Depot), (u:User {id: 'bo'}) CREATE (u)-[:SEES]->(d) DELETE e @ Depot
           MATCH (u:User {id: 'ann'}), (p:Post {id: 2}) CREATE (u)-[:LIKES]->(p) @
           MATCH (u:User {id: 'bo'}), (p:Post {id: 2}) CREATE (u)-[:LIKES]->(p) @ LIKES
           MATCH (:User {id: 'bo'})-[e:LIKES]->() SET e.n = 1 @ LIKES

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.WritingQuery;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entity;
@@ -22,11 +24,13 @@ import dev.abreast.transaction.Data.Vertex;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * vertex and edge that a change names, or that goes with a deleted vertex, must pass in the graph
  * that the commit leaves and in the one that it began on, wherever it exists. The tests read as any
  * query does, so the commit depends on what they read, and pays for it.
+ *
+ * <p>Where a condition follows edges, a new edge can give a vertex to another owner. So each end of
+ * an edge that the commit links must still pass such a condition, if it did before.
  */
 final class WriteCheck {
   private static final int CACHED_CHARS = 1 << 19;
@@ -44,11 +51,13 @@ final class WriteCheck {
   /**
    * The compiled conditions, without those that are {@code true}.
    *
+   * @param withPatterns the labels whose conditions follow edges
    * @param declared each label that has a policy
    */
   private record Rules(
       Map<String, Program> labels,
       Map<String, Program> types,
+      Set<String> withPatterns,
       Set<String> declared,
       List<Program> indexed) {}
 
@@ -62,6 +71,9 @@ final class WriteCheck {
 
   /** The vertices that the commit leaves with no label that has a policy. */
   private final Set<VertexId> undeclared = new HashSet<>();
+
+  /** The ends of the linked edges, and the labels whose conditions each fails afterwards. */
+  private final Map<VertexId, List<String>> failedByEnd = new LinkedHashMap<>();
 
   WriteCheck(Member statement, Budget budget) {
     this.budget = budget;
@@ -79,10 +91,19 @@ final class WriteCheck {
           Stream.concat(labels.values().stream(), types.values().stream())
               .filter(each -> !each.indexes.isEmpty() || !each.rivalIndexes.isEmpty())
               .toList();
-      rules = new Rules(labels, types, conditions.labels().keySet(), indexed);
+      Set<String> withPatterns =
+          labels.entrySet().stream()
+              .filter(each -> hasPattern(each.getValue()))
+              .map(Map.Entry::getKey)
+              .collect(Collectors.toUnmodifiableSet());
+      rules = new Rules(labels, types, withPatterns, conditions.labels().keySet(), indexed);
       recent.put(parameter, rules, parameter.length());
     }
     return rules;
+  }
+
+  private static boolean hasPattern(Program condition) {
+    return Parts.of(condition.query.shape()).anyMatch(Expr.Subquery.class::isInstance);
   }
 
   private static Map<String, Program> compile(Map<String, String> conditions, boolean isOfEdges) {
@@ -109,7 +130,9 @@ final class WriteCheck {
         note(id, vertices);
         note(id, deleted);
       }
-      case Change.Link(EdgeId id, _) when rules.types.containsKey(id.type()) -> note(id, edges);
+      case Change.Link(EdgeId id, _)
+          when rules.types.containsKey(id.type()) || !rules.withPatterns.isEmpty() ->
+          note(id, edges);
       case Change.Unlink(EdgePattern pattern) when rules.types.containsKey(pattern.type()) ->
           matches(pattern, reader).forEach(id -> note(id, edges));
       default -> {}
@@ -186,19 +209,57 @@ final class WriteCheck {
                 : transaction.data.find(from, id.type(), to, id.key());
         if (edge != null) {
           test(edge);
+          noteEnd(edge.from());
+          noteEnd(edge.to());
+        }
+      }
+      if (isBefore) {
+        failedByEnd.forEach(this::requireFailedBefore);
+      }
+    }
+
+    private void noteEnd(Vertex end) {
+      if (isBefore
+          || rules.withPatterns.isEmpty()
+          || vertices.contains(end.id())
+          || failedByEnd.containsKey(end.id())) {
+        return;
+      }
+      budget.take(HeapBytes.TRACKED);
+      failedByEnd.put(
+          end.id(),
+          labelsOf(end).stream()
+              .filter(label -> rules.withPatterns.contains(label) && !passes(end, label))
+              .toList());
+    }
+
+    /** No change names the end itself, so it was there before, with the same labels. */
+    private void requireFailedBefore(VertexId end, List<String> labels) {
+      for (String label : labels) {
+        if (passes(requireNonNull(find(end, reader)), label)) {
+          throw refusal("label", label);
         }
       }
     }
 
-    private void test(Vertex vertex) {
+    private List<String> labelsOf(Vertex vertex) {
       List<String> labels = new ArrayList<>(List.of(vertex.id().label()));
       labels.addAll(reader.otherLabels(vertex));
+      return labels;
+    }
+
+    private boolean passes(Vertex vertex, String label) {
+      return holds(requireNonNull(rules.labels.get(label)), vertex);
+    }
+
+    private void test(Vertex vertex) {
+      List<String> labels = labelsOf(vertex);
       if (!isBefore && labels.stream().noneMatch(rules.declared::contains)) {
         note(vertex.id(), undeclared);
       }
       for (String label : labels) {
-        Program condition = rules.labels.get(label);
-        if (condition != null && (undeclared.contains(vertex.id()) || !holds(condition, vertex))) {
+        if (rules.labels.containsKey(label)
+            && (undeclared.contains(vertex.id()) || !passes(vertex, label))) {
           throw refusal("label", label);
         }
       }

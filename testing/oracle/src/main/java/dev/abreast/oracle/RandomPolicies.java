@@ -153,7 +153,24 @@ public final class RandomPolicies {
    * differs, and knows nothing of a vertex that loses its last label with a policy.
    */
   public boolean allowsWrite(NaiveGraph before, NaiveGraph after) {
-    return allowsWhatDiffers(before, after) && allowsWhatDiffers(after, before);
+    return allowsWhatDiffers(before, after)
+        && allowsWhatDiffers(after, before)
+        && keepsEnds(before, after);
+  }
+
+  /** Whether each end of a new or changed edge still passes the conditions that it passed. */
+  private boolean keepsEnds(NaiveGraph before, NaiveGraph after) {
+    var all = new Member("MATCH (this)-[e]-() RETURN e, this, elementId(this)");
+    for (var row : ((Rows) NaiveEvaluator.evaluate(all, after)).rows()) {
+      var one = new Member("MATCH (this)", Map.of("it", String.valueOf(row.getLast())));
+      if (row.getFirst() instanceof Edge edge
+          && !edge.properties().equals(before.edges().get(edge.id()))
+          && conditionsOf(row.get(1))
+              .anyMatch(each -> !allows(each, one, after) && allows(each, one, before))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean allowsWhatDiffers(NaiveGraph graph, NaiveGraph other) {
