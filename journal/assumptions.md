@@ -14,6 +14,11 @@ The rest follow from the tree that is planned, which no later pass changes.
 | | an element's source stays the same | a key for each value of a vertex. For edges, `soughtSlots` (new) |
 | Region | the lookup itself rejects what lies outside | taking it only from the finished step's tests and screen |
 | Search by several words | the lookup itself tests for all of them | `isTestedByLookup`, once the step has its tests |
+| Indexes prefixed by a policy's key | the key alone decides what is visible | `PolicyKey.deciding`, and `Holdback.findsOnlyVisible` at the seek itself |
+| | a key that fails leads to no vertex | `SeekStep.keysToSeek`, and `Tuples` in commits |
+| | the lookup itself makes each test that narrows it, from the row that it keeps | `isTestedByLookup`, `SeekStep.usePrefixedIndexes` and `walksAlikeForAllRows` |
+| | no further label hides a vertex with the key | the labels in use, which a view's policies name. A commit asks as it runs (`Move.UnlessCarried`) |
+| Lookup by a unique key under a policy | a value has one vertex at most. Only the secrecy of the work rests on that | `Data.uniqueKeysOf`, as it runs |
 | Seek by an element id | the element is a vertex | `Starts.addAnchor` (new) |
 | Screen | all rows pass the lookup, no part comes before the ranking, and each error can be foreseen | `Screen.of`, on the finished steps |
 | | the index's order never goes against the ranks | an origin with no NUL (new) |

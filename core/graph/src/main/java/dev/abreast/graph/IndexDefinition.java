@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * What an index files the vertices of a label by. Fields on {@link Axis#HASH} find equal values,
  * and leave out a vertex that lacks any. One on {@link Axis#RANK} has every vertex in order, with
- * those that lack the property last. Fields on {@link Axis#GROUP} before that one keep an order for
- * each set of their values. Any other two find the vertices in a box.
+ * those that lack the property last. Fields on {@link Axis#GROUP} before that one, or before one of
+ * {@linkplain Terms#areStarts starts}, keep an order for each set of their values. Any other two
+ * find the vertices in a box.
  *
  * @param isOfEdges whether it files the edges of a type instead, which it does only by equal values
  */
@@ -21,7 +22,7 @@ public record IndexDefinition(Name label, List<Field> fields, boolean isOfEdges)
   /**
    * A property, or the id if that is null.
    *
-   * @param terms other than the value itself only on {@link Axis#HASH}
+   * @param terms other than the value itself only on {@link Axis#HASH}, and in the last field
    */
   public record Field(@Nullable Name property, Axis axis, Terms terms) {
     public Field(@Nullable Name property, Axis axis) {
@@ -51,7 +52,14 @@ public record IndexDefinition(Name label, List<Field> fields, boolean isOfEdges)
   }
 
   public Terms terms() {
-    return fields.getFirst().terms;
+    return fields.getLast().terms;
+  }
+
+  /** The index of one field among the vertices that share a value of a key, such as a tenant. */
+  public static IndexDefinition prefixed(Name label, Name key, Field field) {
+    boolean isOrdered = field.axis != Axis.HASH || field.terms.areStarts();
+    return new IndexDefinition(
+        label, List.of(new Field(key, isOrdered ? Axis.GROUP : Axis.HASH), field));
   }
 
   public static IndexDefinition ofOrder(Name label, @Nullable Name property) {
@@ -74,13 +82,18 @@ public record IndexDefinition(Name label, List<Field> fields, boolean isOfEdges)
     return fields.getFirst().axis == Axis.HASH;
   }
 
+  /** Whether it finds values or terms, with or without a prefix. */
+  public boolean isForLookups() {
+    return fields.getLast().axis == Axis.HASH;
+  }
+
   /** Whether it finds vertices by a list of values, one for each field. */
   public boolean isOfTuples() {
     return isOfValues() && fields.size() > 1;
   }
 
   public boolean isOfOrder() {
-    return !isOfValues() && !isOfBoxes();
+    return !isForLookups() && !isOfBoxes();
   }
 
   public boolean isOfGroups() {

@@ -4,8 +4,11 @@ import static dev.abreast.live.Freight.load;
 import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.graph.IndexDefinition;
+import dev.abreast.graph.Name;
 import dev.abreast.graph.index.Indexes;
 import dev.abreast.live.terms.LiveOptions;
+import dev.abreast.model.Definition;
 import dev.abreast.model.Member;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +38,24 @@ final class IndexUpkeepTest {
     assertThat(screen.rows(1, "m")).containsExactly(List.of(1L), List.of(2L));
     node.pass(2000);
     assertThat(node.indexes()).isEqualTo(1);
+  }
+
+  @Test
+  void theLargeIndexesOfANamedQueryAreBuiltOnceItIsDefined() {
+    node.commit(IntStream.range(0, 20_000).mapToObj(id -> truck(id, id)).toArray(String[]::new));
+    node.commit(load(1, 50, 1));
+    node.pass(2000);
+    var fullest = new Member("MATCH (t:Truck) RETURN t.id ORDER BY t.fuel DESC LIMIT $rows");
+    var ofWeight = new Member("MATCH (l:Load {kg: $kg}) RETURN l.id");
+    node.define(
+        Map.of(
+            "fullest", new Definition.Query(fullest, false),
+            "of_weight", new Definition.Query(ofWeight, false)));
+    node.pass(2000);
+
+    assertThat(node.indexes()).isEqualTo(1);
+    var byFuel = IndexDefinition.ofOrder(Name.of("Truck"), Name.of("fuel"));
+    assertThat(node.pinNewest().indexes().has(byFuel)).isTrue();
   }
 
   @Test

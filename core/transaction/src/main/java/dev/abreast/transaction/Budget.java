@@ -15,6 +15,7 @@ public final class Budget {
   private static final int TICKS_PER_STEP = 8;
 
   private static final int CHARS_PER_TICK = 2;
+  private static final int BYTES_PER_FLAT_STEP = 64;
 
   /** A text takes at least a tick for this many bytes of UTF-8. */
   static final int TEXT_BYTES_PER_TICK = 3 * CHARS_PER_TICK;
@@ -47,6 +48,25 @@ public final class Budget {
   /** Changes the limit, which counts the steps so far too. */
   public void allow(long steps) {
     limitTicks = steps * TICKS_PER_STEP;
+  }
+
+  /**
+   * Runs work whose amount the caller must not learn, for a price that covers some steps and the
+   * memory that goes with them. Only what it takes beyond those is charged on top.
+   */
+  void atFlatRate(long price, long steps, Runnable work) {
+    charge(price);
+    take(price * BYTES_PER_FLAT_STEP);
+    long ticksBefore = ticks;
+    long bytesBefore = bytesLeft;
+    ticks -= steps * TICKS_PER_STEP;
+    bytesLeft += Math.min(steps * BYTES_PER_FLAT_STEP, Long.MAX_VALUE - bytesLeft);
+    try {
+      work.run();
+    } finally {
+      ticks = Math.max(ticks, ticksBefore);
+      bytesLeft = Math.min(bytesLeft, bytesBefore);
+    }
   }
 
   /** Runs some work, or stops it after so many steps. Either way its steps are spent. */

@@ -161,6 +161,14 @@ public interface Data {
   /** Whether {@link #verticesWith} may be used. All voters give the same answer. */
   boolean has(Index index);
 
+  /**
+   * The sets of properties that constraints make unique in a label. It only picks between two ways
+   * to the same rows, so it is no read.
+   */
+  default List<List<String>> uniqueKeysOf(String label) {
+    throw new UnsupportedOperationException("only the newest edition looks up unique keys");
+  }
+
   /** It may leave out those that got the value in this commit. */
   @Nullable List<Vertex> verticesWith(Index index, Object value, long most);
 

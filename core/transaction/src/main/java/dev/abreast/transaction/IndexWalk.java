@@ -74,10 +74,7 @@ final class IndexWalk implements Pattern.Step {
   /** Adds the vertices for which the test of a flag fails. */
   private static void addOdd(Data.Index flag, Reader reader, Set<Vertex> found) {
     for (Span span : Demand.Kind.BOOLEAN.othersIn(flag)) {
-      Supplier<List<Vertex>> marks = reader.walk(span);
-      for (List<Vertex> tied = marks.get(); !tied.isEmpty(); tied = marks.get()) {
-        found.addAll(tied);
-      }
+      reader.addAll(span, found);
     }
   }
 

@@ -52,7 +52,10 @@ final class Plans {
     return indexes;
   }
 
-  /** Those that only a {@link PlanRace} would try, and asks for once it needs them. */
+  /**
+   * Those that only a {@link PlanRace} or a {@link Move.Choice} may try, and asks for once it needs
+   * them.
+   */
   Set<Data.Index> rivalIndexes() {
     return rivalIndexes;
   }
@@ -153,17 +156,17 @@ final class Plans {
 
   private void adopt(Clause.Match match, List<List<Move>> ways, @Nullable Limit limit) {
     plans.put(match, ways);
-
-    plansOf(match).stream().skip(1).map(Move::indexesOf).forEach(rivalIndexes::addAll);
+    ways.stream()
+        .flatMap(List::stream)
+        .flatMap(Move::ways)
+        .forEach(move -> rivalIndexes.addAll(move.indexes()));
     for (Move move : plansOf(match).getFirst()) {
-      indexes.addAll(Move.indexesOf(List.of(move)));
-      if (move instanceof Move.Walk walk) {
-        indexes.addAll(walk.indexes());
-        if (walk.stops()) {
-          limits.put(match, requireNonNull(limit));
-        }
+      indexes.addAll(move.indexes());
+      if (move.ways().anyMatch(Move::stops)) {
+        limits.put(match, requireNonNull(limit));
       }
     }
+    rivalIndexes.removeAll(indexes);
     match.conditions().forEach(this::planTest);
     match.hops().stream()
         .flatMap(hop -> Stream.ofNullable(hop.search()))

@@ -19,6 +19,7 @@ import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Data.Vertex;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -181,6 +182,19 @@ final class Reader implements GraphReader {
     return index.isOrdered() ? data.has(index) : written.containsKey(index);
   }
 
+  /** The same for one that the plan didn't ask for at its start. */
+  boolean obtain(Index index) {
+    if (!has(index)) {
+      onWanted.accept(index);
+    }
+    return has(index);
+  }
+
+  /** As {@link Data#uniqueKeysOf}. */
+  List<List<String>> uniqueKeysOf(String label) {
+    return data.uniqueKeysOf(label);
+  }
+
   /** Notes that the commit has put a vertex. */
   void wrote(Change.Put put) {
     if (written.isEmpty()) {
@@ -235,7 +249,18 @@ final class Reader implements GraphReader {
     return marksOf(data.walk(span));
   }
 
-  /** The same for those in a span of ids that lie in a range too, and whose values pass a test. */
+  /** Adds all the vertices of a span. */
+  void addAll(Span span, Collection<Vertex> found) {
+    Supplier<List<Vertex>> marks = walk(span);
+    for (List<Vertex> tied = marks.get(); !tied.isEmpty(); tied = marks.get()) {
+      found.addAll(tied);
+    }
+  }
+
+  /**
+   * The same as {@link #walk(Span)} for those in a span of ids that lie in a range too, and whose
+   * values pass a test.
+   */
   Supplier<List<Vertex>> walk(Span ids, Span range, Predicate<@Nullable Object> test) {
     budget.charge(2 * STEPS_PER_LISTED);
     return marksOf(data.walk(ids, range, test));
@@ -255,6 +280,12 @@ final class Reader implements GraphReader {
   /** Whether some vertex may have a label besides its first. */
   boolean mayBeCarried(String label) {
     return !carriersOf(label).isEmpty();
+  }
+
+  /** Whether some vertex with a first label may have one of some others too. */
+  boolean mayCarry(String first, List<String> others) {
+    budget.tick(others.size());
+    return others.stream().anyMatch(other -> carriersOf(other).contains(first));
   }
 
   private Supplier<List<Vertex>> marksOf(Data.Walk walk) {

@@ -32,6 +32,11 @@ public record Span(
     return wanted == null ? value == null : Logic.accepts(Equality.equal(wanted, value));
   }
 
+  /** The same stretch of another group. */
+  Span in(List<@Nullable Object> other) {
+    return new Span(index, other, first, last, descends);
+  }
+
   public Span between(Mark newFirst, Mark newLast) {
     return new Span(index, group, newFirst, newLast, descends);
   }

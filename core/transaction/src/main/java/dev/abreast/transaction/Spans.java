@@ -66,7 +66,8 @@ final class Spans {
     return value -> value != null && tests.stream().allMatch(each -> each.test(value));
   }
 
-  private static boolean mayBeFound(@Nullable Object value) {
+  /** Whether a property can equal it. */
+  static boolean mayBeFound(@Nullable Object value) {
     return Logic.accepts(Equality.equal(value, value)) && Reader.mayBeStored(value);
   }
 

@@ -6,7 +6,6 @@ import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Exemption;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
-import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
@@ -42,14 +41,6 @@ final class WalkChoice {
   private final @Nullable Limit limit;
   private final Map<String, @Nullable Expr> groups = new LinkedHashMap<>();
   private final List<Move.Bound> bounds = new ArrayList<>();
-
-  /** The condition that gives each of the groups. */
-  private final Map<String, Expr> grouped = new LinkedHashMap<>();
-
-  private boolean findsOnlyAllowed;
-
-  /** Whether it has a group that no lookup may go by alone. */
-  private boolean needsGroups;
 
   WalkChoice(PatternVertex node, Predicate<Expr> isKnown, Barrier barrier, @Nullable Limit limit) {
     this.node = node;
@@ -93,40 +84,12 @@ final class WalkChoice {
     if (sought instanceof Expr.Property(Variable subject, String name)
         && subject.equals(node.variable())
         && (value == null || isKnown.test(value))
-        && (name.equals(Entities.ID)
-            || barrier.allowsIndex(condition, subject)
-            || (findsOnlyAllowed
-                && operator == BinaryOperator.EQUAL
-                && !groups.containsKey(name)))) {
+        && (name.equals(Entities.ID) || barrier.allowsIndex(condition, subject))) {
       if (operator != BinaryOperator.EQUAL) {
         bounds.add(new Move.Bound(name, operator, requireNonNull(value)));
       } else if (!name.equals(Entities.ID) && groups.size() < MOST_GROUPS) {
         groups.put(name, value);
-        grouped.put(name, condition);
-        needsGroups |= findsOnlyAllowed;
       }
-    }
-  }
-
-  /**
-   * Lets the equalities among the filters join the groups, if those hold all the first conditions.
-   * The index then finds no vertex that these hide, whatever value the caller gives.
-   */
-  void addFilters(List<Expr> untested) {
-    // A MERGE may repeat its policy, and only one of the two gives the group.
-    List<Expr> held = grouped.values().stream().map(Exemption::forOthers).toList();
-    findsOnlyAllowed =
-        barrier.sealed().contains(node.variable())
-            && !grouped.values().stream().allMatch(Forms::isFlag)
-            && untested.stream()
-                .allMatch(each ->
-                    barrier.rank(each) > 0
-                        || held.contains(Exemption.forOthers(each))
-                        || (Forms.isFlag(each) && !barrier.policies().contains(each)));
-    if (findsOnlyAllowed) {
-      untested.stream()
-          .filter(each -> barrier.rank(each) > 0 && Forms.isEquality(each))
-          .forEach(this::add);
     }
   }
 
@@ -153,17 +116,7 @@ final class WalkChoice {
     }
     boolean groupsHelp = groups.size() > (seek == null ? 0 : 1);
     String property = bounded == null && groupsHelp ? key : bounded;
-    if (property == null && needsGroups) {
-      property = Entities.ID;
-    }
     return property == null ? move : walk(stretch(label, property, false), false, null, null, seek);
-  }
-
-  /** Whether a lookup goes by a filter alone, where the groups would find only allowed vertices. */
-  private boolean findsHidden(Move.@Nullable Seek seek) {
-    return seek != null
-        && findsOnlyAllowed
-        && !barrier.leads(requireNonNull(grouped.get(seek.index().property())));
   }
 
   /** Whether a walk could tell that the rows which it leaves out do not fail. */
@@ -198,14 +151,7 @@ final class WalkChoice {
             ? requireNonNull(limit.demandsBesideFlagsOf(node.variable()))
             : List.of();
     return new Move.Walk(
-        node,
-        stretch,
-        stops,
-        range,
-        flags,
-        demands,
-        demands.isEmpty() ? null : otherwise,
-        findsHidden(usually) ? null : usually);
+        node, stretch, stops, range, flags, demands, demands.isEmpty() ? null : otherwise, usually);
   }
 
   private @Nullable String sortKey() {
@@ -213,7 +159,8 @@ final class WalkChoice {
     return Entities.ID.equals(key) || !barrier.hides(node.variable()) ? key : null;
   }
 
-  private @Nullable String mostBounded() {
+  /** The property that has the most bounds, or null if none has any. */
+  @Nullable String mostBounded() {
     return bounds.stream()
         .map(Move.Bound::property)
         .max(
@@ -222,7 +169,7 @@ final class WalkChoice {
         .orElse(null);
   }
 
-  private List<Move.Bound> boundsOf(String property) {
+  List<Move.Bound> boundsOf(String property) {
     return bounds.stream().filter(bound -> bound.property().equals(property)).toList();
   }
 }

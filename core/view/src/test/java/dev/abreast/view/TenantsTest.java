@@ -834,6 +834,7 @@ final class TenantsTest {
 
     Object watch(Member query) {
       var watched = new Watched(planner, planner.key(query), graph);
+      watched.buildIndexes();
       List<Object> answers = new ArrayList<>();
       for (int i = 0; i < 6; i++) {
         boolean hasEnded = !answers.isEmpty() && answers.getLast() instanceof String;

@@ -76,6 +76,8 @@ public final class RandomPolicies {
     return dice.pick(
         "true",
         "true",
+        "this.n = $auth.n",
+        "this.n = $auth.n",
         "this.n <> $auth.n",
         "this.n IN $auth.ns",
         "this.n >= $auth.n AND this.s IS NOT NULL",

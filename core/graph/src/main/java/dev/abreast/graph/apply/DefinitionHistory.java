@@ -140,7 +140,7 @@ public final class DefinitionHistory {
     store.registers.set(Register.DEFINITIONS, saved.toArray());
   }
 
-  /** For the writer: the newest constraints. */
+  /** The newest constraints, which may not have been published yet. */
   SortedMap<String, Constraint> constraints() {
     return versions.getFirst().definitions.constraints();
   }

@@ -10,6 +10,7 @@ import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.graph.store.Store;
+import dev.abreast.model.Constraint;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
 import dev.abreast.transaction.Data.Index;
@@ -40,6 +41,7 @@ public final class QueryIndexes {
   private final Store store;
   private final LogShare share;
   private final GraphLimit limit;
+  private final DefinitionHistory definitions;
 
   /**
    * For each index: how many vertices have been paid for, or {@link #READY}. It is copied to be
@@ -47,7 +49,8 @@ public final class QueryIndexes {
    */
   private volatile Map<Index, Long> paid = new LinkedHashMap<>();
 
-  QueryIndexes(Store store, LogShare share, GraphLimit limit) {
+  QueryIndexes(Store store, LogShare share, GraphLimit limit, DefinitionHistory definitions) {
+    this.definitions = definitions;
     this.limit = limit;
     this.store = store;
     this.share = share;
@@ -79,6 +82,22 @@ public final class QueryIndexes {
   /** Any thread may ask. */
   public boolean isReady(Index index) {
     return paid.getOrDefault(index, 0L) == READY;
+  }
+
+  /**
+   * As {@link dev.abreast.transaction.Data#uniqueKeysOf}, by the newest constraints. Any thread may
+   * ask.
+   */
+  public List<List<String>> uniqueKeysOf(String label) {
+    List<List<String>> keys = new ArrayList<>();
+    for (Constraint each : definitions.constraints().values()) {
+      if (each.demand() instanceof Constraint.Unique key
+          && !each.isOfEdges()
+          && each.subject().equals(label)) {
+        keys.add(key.properties());
+      }
+    }
+    return keys;
   }
 
   /** Whether {@link #prepare} would work on it. Other threads than the writer get a guess. */

@@ -359,6 +359,11 @@ final class Layer implements Source {
   }
 
   @Override
+  public List<List<String>> uniqueKeysOf(String label) {
+    return base.uniqueKeysOf(label);
+  }
+
+  @Override
   public boolean has(Index index) {
     return base.has(index);
   }

@@ -115,6 +115,11 @@ final class SnapshotSource implements Source {
   }
 
   @Override
+  public List<List<String>> uniqueKeysOf(String label) {
+    return indexes.uniqueKeysOf(label);
+  }
+
+  @Override
   public boolean has(Index index) {
     return indexes.isReady(index) && data.indexes().has(IndexDefinition.of(index));
   }

@@ -63,6 +63,8 @@ interface Source {
 
   long degree(Vertex vertex, long most);
 
+  List<List<String>> uniqueKeysOf(String label);
+
   List<String> carriersOf(String label);
 
   List<String> otherLabels(Vertex vertex);

@@ -2,6 +2,7 @@ package dev.abreast.graph.index;
 
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexDefinition.Field;
+import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Terms;
 import dev.abreast.graph.layout.Names;
@@ -106,11 +107,18 @@ public final class IndexUpkeep {
 
   private void noteLostTerms(PropertyIndex index, int vertex, Properties old, Properties after) {
     Terms terms = index.definition.terms();
-    int number = numberOf(index.definition.fields().getFirst());
+    int number = numberOf(index.definition.fields().getLast());
     Set<Object> had = terms.keysOf(old.get(number));
-    Set<Object> staying = had.isEmpty() ? had : terms.keysOf(after.get(number));
+    if (had.isEmpty()) {
+      return;
+    }
+    List<@Nullable Object> prefix = index.prefixOf(field -> oldValue(field, vertex, old));
+    List<@Nullable Object> next = index.prefixOf(field -> oldValue(field, vertex, after));
+    boolean keepsPrefix =
+        !next.contains(null) && Keys.hashOfGroup(prefix) == Keys.hashOfGroup(next);
+    Set<Object> staying = keepsPrefix ? terms.keysOf(after.get(number)) : Set.of();
     for (Object term : had) {
-      if (!staying.contains(term) && index.keyLayout.file(term, null, vertex, from)) {
+      if (!staying.contains(term) && index.fileTerm(prefix, term, vertex, from)) {
         index.moves.add(vertex, from);
         count(index);
       }

@@ -14,6 +14,8 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -260,11 +262,36 @@ public final class PropertyIndex {
       }
       return;
     }
-    for (Object term : definition.terms().keysOf(valueOf.apply(definition.fields().getFirst()))) {
-      if (keyLayout.file(term, null, (int) subject, out)) {
+    Set<Object> terms = definition.terms().keysOf(valueOf.apply(definition.fields().getLast()));
+    List<@Nullable Object> prefix = terms.isEmpty() ? List.of() : prefixOf(valueOf);
+    for (Object term : terms) {
+      if (fileTerm(prefix, term, (int) subject, out)) {
         taker.run();
       }
     }
+  }
+
+  /** The values of all fields but the last. */
+  List<@Nullable Object> prefixOf(Function<Field, @Nullable Object> valueOf) {
+    List<@Nullable Object> prefix = new ArrayList<>();
+    List<Field> fields = definition.fields();
+    fields.subList(0, fields.size() - 1).forEach(field -> prefix.add(valueOf.apply(field)));
+    return prefix;
+  }
+
+  /** Fills in the entry of one term, or returns false if it has none. */
+  boolean fileTerm(List<@Nullable Object> prefix, Object term, int vertex, IndexEntry out) {
+    if (prefix.stream().anyMatch(Objects::isNull)) {
+      return false;
+    }
+    if (definition.isOfTuples()) {
+      List<@Nullable Object> tuple = new ArrayList<>(prefix);
+      tuple.add(term);
+      return keyLayout.file(tuple, null, vertex, out);
+    }
+    boolean has = keyLayout.file(term, null, vertex, out);
+    IndexKeyLayout.InOrder.group(prefix, out);
+    return has;
   }
 
   /** Replaces the entry of a vertex or an edge. The old one need not be there. */

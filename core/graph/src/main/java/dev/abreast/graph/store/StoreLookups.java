@@ -72,10 +72,13 @@ record StoreLookups(StoreSnapshot at) implements IndexLookups {
 
   /** It takes no index to find nothing under a name that the graph lacks. */
   private boolean hasNoValues(IndexDefinition index) {
-    Name property = index.fields().getFirst().property();
     return index.isOfValues()
-        && property != null
-        && at.find(at.store.propertyNames, property) == null;
+        && (isUnknown(index.fields().getFirst()) || isUnknown(index.fields().getLast()));
+  }
+
+  private boolean isUnknown(IndexDefinition.Field field) {
+    Name property = field.property();
+    return property != null && at.find(at.store.propertyNames, property) == null;
   }
 
   private PropertyIndex required(IndexDefinition definition) {

@@ -98,7 +98,7 @@ public final class Reads {
               () -> runInTurn(gate, turn, evaluate));
         };
     // A range index costs every later write, which one read doesn't repay.
-    Consumer<Roster> prepare = roster -> index(roster, IndexDefinition::isOfValues, call, run);
+    Consumer<Roster> prepare = roster -> index(roster, IndexDefinition::isForLookups, call, run);
     Caller asker = caller.get();
     if (query.freshness() instanceof Freshness.Exactly(long at)
         && usesDefinitions(query.members())

@@ -1,6 +1,8 @@
 package dev.abreast.live.upkeep;
 
+import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.index.Indexes;
 import dev.abreast.live.context.Context;
 import dev.abreast.live.read.Call;
 import dev.abreast.live.read.IndexBuilder;
@@ -12,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Does on the slow lane what time alone calls for: drops the relays and copies that nobody uses,
- * and looks for queries that the graph has outgrown. Only the coordinator calls it.
+ * looks for queries that the graph has outgrown, and builds the indexes of newly defined ones. Only
+ * the coordinator calls it.
  */
 final class Housekeeper {
   private static final long REVIEW_MILLIS = 1000;
@@ -20,10 +23,14 @@ final class Housekeeper {
   /** So that one round holds a thread up for no more than some milliseconds. */
   private static final int PLANS_A_ROUND = 32;
 
+  /** With this many indexes a node builds none ahead, so none takes the place of one in use. */
+  private static final int MOST_BUILT_AHEAD = Indexes.MAX_COUNT / 4;
+
   private static final Logger LOG = LoggerFactory.getLogger(Housekeeper.class);
 
   private final Context context;
   private final IndexBuilder indexes;
+  private final DefinedIndexes defined;
   private final Runnable replan;
   private final AtomicBoolean running = new AtomicBoolean();
   private long reviewedMillis;
@@ -32,6 +39,7 @@ final class Housekeeper {
   Housekeeper(Context context, IndexBuilder indexes, Runnable replan) {
     this.context = context;
     this.indexes = indexes;
+    this.defined = new DefinedIndexes(context.planner);
     this.replan = replan;
   }
 
@@ -50,8 +58,17 @@ final class Housekeeper {
       context.watches.interest.narrow();
       call.step(() -> indexes.tidy(nowMillis));
       call.step(() -> review(newest, call));
+      call.step(() -> buildForDefinitions(newest, call));
     }
     running.set(false);
+  }
+
+  private void buildForDefinitions(Snapshot newest, Call call) {
+    List<IndexDefinition> wanted = defined.next(context.graph.definitions(), newest, PLANS_A_ROUND);
+    if (!wanted.isEmpty()) {
+      int room = Math.max(0, MOST_BUILT_AHEAD - context.graph.stats().indexes());
+      indexes.ensure(wanted.stream().limit(room).toList(), call, () -> {});
+    }
   }
 
   private void review(Snapshot newest, Call call) {

@@ -38,6 +38,12 @@ final class Holdback {
 
   private final Set<Expr> letThrough = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** Those that a seek finds by the key that is their whole policy. */
+  private final Set<Variable> keyed = new HashSet<>();
+
+  /** The query's own tests of claims on those, which need not go first. */
+  private final Set<Expr> ordinary = Collections.newSetFromMap(new IdentityHashMap<>());
+
   /** The edges of the chain that is being walked, if it may pass hidden elements. */
   private @Nullable Variable darkChain;
 
@@ -70,6 +76,9 @@ final class Holdback {
   }
 
   int rank(Expr condition) {
+    if (ordinary.contains(condition)) {
+      return Barrier.LAST;
+    }
     return letThrough.contains(condition) ? 0 : barrier.rank(condition);
   }
 
@@ -114,9 +123,34 @@ final class Holdback {
     return !barrier.sealed().isEmpty() && tests.stream().anyMatch(each -> rank(each) == 0);
   }
 
+  /**
+   * Says whether the next seek, which has taken over a policy's key, finds nothing that is hidden
+   * or has to wait. All other conditions may then narrow it, by indexes with the key as their
+   * prefix.
+   */
+  boolean findsOnlyVisible(Variable variable, List<Expr> untested) {
+    Set<Variable> rest = new HashSet<>(pending);
+    rest.remove(variable);
+    List<Expr> leading =
+        untested.stream()
+            .filter(each -> rank(each) == 0 && Parts.freeVariables(each).contains(variable))
+            .toList();
+    boolean isClear =
+        !awaitsAny(pending)
+            && !awaitsAny(rest)
+            && leading.stream()
+                .allMatch(each ->
+                    !barrier.policies().contains(each) && Parts.freeVariables(each).size() == 1);
+    if (isClear) {
+      keyed.add(variable);
+      ordinary.addAll(leading);
+    }
+    return isClear;
+  }
+
   /** Whether all conditions may narrow the lookup that finds a variable. */
   boolean mayNarrow(Variable variable, List<Expr> untested) {
-    return !barrier.sealed().contains(variable)
+    return (!barrier.sealed().contains(variable) || keyed.contains(variable))
         && !awaitsAny(pending)
         && untested.stream().filter(barrier::leads).noneMatch(Forms::isCostly);
   }

@@ -119,8 +119,11 @@ final class MoveOrder {
    * @param visits a guess at how many vertices and edges it visits for each row
    * @param rows a guess at how many matches it finds for each
    */
-  record Chosen(
-      List<Move> moves, List<Double> kept, double visits, double rows, boolean hasOwnAnchor) {}
+  record Chosen(List<Move> moves, List<Double> kept, double visits, double rows, Starts starts) {
+    boolean hasOwnAnchor() {
+      return starts.hasOwnAnchor();
+    }
+  }
 
   static Chosen of(Clause.Match match, Draft draft) {
     MoveOrder order = new MoveOrder(match, draft);
@@ -170,8 +173,7 @@ final class MoveOrder {
     double visits;
 
     Chosen chosen() {
-      return new Chosen(
-          moves, taken.stream().map(Option::kept).toList(), visits, rows, hasOwnAnchor);
+      return new Chosen(moves, taken.stream().map(Option::kept).toList(), visits, rows, starts);
     }
 
     double weighedCost() {

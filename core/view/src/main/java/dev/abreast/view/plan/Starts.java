@@ -9,12 +9,15 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.ast.PolicyKey;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Quantifier;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.graph.Terms;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +40,9 @@ final class Starts {
   /** A term is taken to keep as much as a closed range, and this many more, so that an id wins. */
   private static final double FEW_WITH_TERM = 4;
 
+  /** A guess at the share of a tenant's vertices that have one value. */
+  private static final double VALUE_SHARE = 0.0001;
+
   /** A guess at the rows that a ranking keeps, with its spares. */
   static final double RANKED_ROWS = 50;
 
@@ -45,6 +51,11 @@ final class Starts {
   final List<Bound> bounds = new ArrayList<>();
   final List<Move.Same> aliases = new ArrayList<>();
   final List<Candidates> candidates = new ArrayList<>();
+
+  /** The filters on vertices that a policy may hide, which need its key as a prefix. */
+  private final List<Move.Seek> sealedSeeks = new ArrayList<>();
+
+  private final List<Bound> sealedBounds = new ArrayList<>();
 
   /** The least share of its label that a seek keeps, for each variable. */
   final Map<Variable, Double> soughtShares = new HashMap<>();
@@ -78,9 +89,75 @@ final class Starts {
       add(condition);
       bounds
           .subList(known, bounds.size())
-          .removeIf(each -> !barrier.allowsIndex(condition, each.node.variable()));
+          .removeIf(each ->
+              !barrier.allowsIndex(condition, each.node.variable()) && sealedBounds.add(each));
     }
     match.conditions().forEach(this::addCandidates);
+    if (!hasOwnAnchor()) {
+      anchors.replaceAll(anchor -> prefixesIndexes(anchor.seek) ? narrowed(anchor) : anchor);
+    }
+  }
+
+  /**
+   * Whether a seek goes by the key that is its vertex's whole policy, in a label that is worth
+   * indexes. A sample can miss one large tenant among many, so the label's size decides.
+   */
+  boolean prefixesIndexes(Move.Seek seek) {
+    Variable vertex = seek.node().variable();
+    return isKey(seek.condition(), vertex, barrier)
+        && PolicyKey.deciding(vertex, barrier) != null
+        && statistics.isLarge(requireNonNull(seek.node().label()));
+  }
+
+  /** Whether a condition is a {@link PolicyKey} of a vertex. */
+  static boolean isKey(Expr condition, Variable vertex, Barrier barrier) {
+    return barrier.policies().contains(condition) && PolicyKey.in(condition, vertex) != null;
+  }
+
+  /** The filters that indexes prefixed by a seek's key could answer, the narrowest kinds first. */
+  List<Move.Seek> filtersWithin(Move.Seek key) {
+    return sealedSeeks.stream()
+        .filter(each ->
+            each.node().equals(key.node())
+                && !variablesOf(each.value()).contains(key.node().variable()))
+        .sorted(Comparator.comparingDouble(this::shareKeptBy))
+        .toList();
+  }
+
+  /** The guesses go by the text alone, since a sample would tell of hidden values. */
+  private double shareKeptBy(Move.Seek filter) {
+    if (filter.value() instanceof Expr.Literal) {
+      return OPEN_RANGE_SHARE;
+    }
+    return filter.terms() == Terms.ELEMENTS || filter.terms().areStarts()
+        ? CLOSED_RANGE_SHARE
+        : VALUE_SHARE * (filter.anyOf() ? LIST_LENGTH : 1);
+  }
+
+  /** A seek by a key visits only the vertices that its prefixed indexes find. */
+  private Anchor narrowed(Anchor anchor) {
+    PatternVertex node = anchor.seek.node();
+    Set<Variable> unbound = MoveOrder.newVariables(match);
+    double share = 1;
+    for (Move.Seek filter : filtersWithin(anchor.seek)) {
+      if (!filter.property().equals(anchor.seek.property())
+          && Collections.disjoint(variablesOf(filter.value()), unbound)) {
+        share = Math.min(share, shareKeptBy(filter));
+      }
+    }
+    List<Bound> own =
+        sealedBounds.stream()
+            .filter(each -> each.node.equals(node) && Collections.disjoint(each.needs, unbound))
+            .toList();
+    for (Bound bound : own) {
+      boolean isClosed =
+          bound.isLower
+              && own.stream().anyMatch(other -> other.isUpper && other.side.equals(bound.side));
+      share = Math.min(share, isClosed ? CLOSED_RANGE_SHARE : OPEN_RANGE_SHARE);
+    }
+    double visits = Math.max(FEW_WITH_TERM, share * anchor.visits);
+    boolean ranks = draft.lateReads.ranks(node.variable());
+    return new Anchor(anchor.seek, ranks ? Math.min(visits, RANKED_ROWS) : visits, anchor.needs);
   }
 
   /** Whether it has a vertex that is bound already, or is named by its id. */
@@ -241,11 +318,18 @@ final class Starts {
     if (side instanceof Expr.Property(Variable owner, String property)
         && nodes.containsKey(owner)
         && !node(owner).bound()
-        && (property.equals(Entities.ID)
-            ? terms == Terms.VALUE
-            : (node(owner).label() != null && barrier.allowsIndex(condition, owner)))
-        && Syntax.within(value).noneMatch(Expr.Subquery.class::isInstance)) {
+        && (property.equals(Entities.ID) ? terms == Terms.VALUE : node(owner).label() != null)
+        && (Syntax.within(value).noneMatch(Expr.Subquery.class::isInstance)
+            || isKey(condition, owner, barrier))) {
       Move.Seek seek = new Move.Seek(node(owner), condition, property, terms, value, anyOf);
+      if (!property.equals(Entities.ID)
+          && barrier.hides(owner)
+          && !barrier.policies().contains(condition)) {
+        sealedSeeks.add(seek);
+        if (!barrier.allowsIndex(condition, owner)) {
+          return;
+        }
+      }
       anchors.add(new Anchor(seek, visits(seek), variablesOf(value)));
       soughtShares.merge(owner, visits(seek) / statistics.vertices(seek.node().label()), Math::min);
     }

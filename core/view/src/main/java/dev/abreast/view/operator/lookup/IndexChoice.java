@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The indexes from which a scan of a label may start.
+ * The ordered indexes from which a scan of a label, or a seek by a common value, may start.
  *
  * @param filter holds a region that the scan's conditions leave
  * @param order gives the vertices in the order of the scan's {@link Screen}
@@ -32,6 +32,11 @@ record IndexChoice(@Nullable Index filter, @Nullable Index order) {
     static Index of(Name label, List<Measure> measures) {
       return new Index(
           new IndexDefinition(label, measures.stream().map(Measure::field).toList()), measures);
+    }
+
+    /** The same within each value of a key. */
+    static Index prefixed(Name label, Name key, Measure measure) {
+      return new Index(IndexDefinition.prefixed(label, key, measure.field()), List.of(measure));
     }
 
     @Override
@@ -61,6 +66,19 @@ record IndexChoice(@Nullable Index filter, @Nullable Index order) {
       return new IndexChoice(open.isEmpty() ? null : order, order);
     }
     return new IndexChoice(Index.of(label, open.subList(0, 1)), order);
+  }
+
+  /**
+   * Those for a seek by a key with many vertices, which have that key as their prefix. They follow
+   * from the text alone, since a sample would tell of the vertices with other keys.
+   */
+  static IndexChoice within(Name label, Name key, List<Condition> tests, @Nullable Screen screen) {
+    Index filter = of(label, tests, screen).filter;
+    Measure bounded = filter == null ? null : filter.measures.getFirst();
+    List<Measure> ranked = screen == null ? List.of() : screen.measures();
+    return new IndexChoice(
+        bounded != null && bounded.axis() == Axis.RANK ? Index.prefixed(label, key, bounded) : null,
+        ranked.size() == 1 ? Index.prefixed(label, key, ranked.getFirst()) : null);
   }
 
   private static final class Bounds {
