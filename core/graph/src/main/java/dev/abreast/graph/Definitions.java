@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +19,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision the one that last changed any of them, or 0
  * @param policiesRevision one from which the policies have stayed the same
+ * @param awaitUpgrade whether the names were last stored at a level that has no {@linkplain
+ *     FeatureLevel#marksDefinitions marks}. An upgrade file applies only to such names
  */
 public record Definitions(
     long revision,
     SortedMap<String, Entry> byName,
     Policies policies,
     long policiesRevision,
-    SortedMap<String, Constraint> constraints) {
+    SortedMap<String, Constraint> constraints,
+    boolean awaitUpgrade) {
   public static final Definitions NONE = new Definitions(0, Collections.emptySortedMap());
 
   /** The outcome of a commit that a node made from definitions that have since changed. */
@@ -34,30 +38,50 @@ public record Definitions(
           "this node has yet to see a change to the definitions; nothing was applied");
 
   public Definitions(long revision, SortedMap<String, Entry> byName) {
+    this(revision, byName, false);
+  }
+
+  public Definitions(long revision, SortedMap<String, Entry> byName, boolean awaitUpgrade) {
     this(
         revision,
         byName,
         Policies.among(byName.values().stream().map(Entry::definition).toList()),
         revision,
-        Collections.emptySortedMap());
+        Collections.emptySortedMap(),
+        awaitUpgrade && !byName.isEmpty());
   }
 
-  /** Those that follow these at a revision. */
-  public Definitions next(long nextRevision, SortedMap<String, Entry> nextByName) {
-    var next = new Definitions(nextRevision, nextByName);
+  /** Those that follow these at a revision, which was made at this level. */
+  public Definitions next(
+      long nextRevision, SortedMap<String, Entry> nextByName, FeatureLevel level) {
+    var next = new Definitions(nextRevision, nextByName, !level.marksDefinitions());
     return next.policies.equals(policies)
-        ? new Definitions(nextRevision, nextByName, policies, policiesRevision, constraints)
+        ? new Definitions(
+            nextRevision, nextByName, policies, policiesRevision, constraints, next.awaitUpgrade)
         : next.constrained(nextRevision, constraints);
   }
 
   /** The same for a revision that leaves these constraints. */
   public Definitions constrained(long nextRevision, SortedMap<String, Constraint> nextConstraints) {
-    return new Definitions(nextRevision, byName, policies, policiesRevision, nextConstraints);
+    return new Definitions(
+        nextRevision, byName, policies, policiesRevision, nextConstraints, awaitUpgrade);
   }
 
   /** The same, with its policies in another form. */
   public Definitions with(Policies form) {
-    return new Definitions(revision, byName, form, policiesRevision, constraints);
+    return new Definitions(revision, byName, form, policiesRevision, constraints, awaitUpgrade);
+  }
+
+  /**
+   * The same, with some names added or replaced on this node alone. What replaces a name depends on
+   * the other names too, so each revision of the definitions counts as a change of every name.
+   */
+  public Definitions overlaid(Map<String, Definition> replacements) {
+    Map<String, Definition> all = all();
+    all.putAll(replacements);
+    var entries = new TreeMap<String, Entry>();
+    all.forEach((name, definition) -> entries.put(name, new Entry(definition, revision)));
+    return new Definitions(revision, entries, awaitUpgrade).constrained(revision, constraints);
   }
 
   /** Whether an outcome is {@link #OUTDATED}, on whichever node it was made. */

@@ -15,6 +15,7 @@ import dev.abreast.replication.Replication;
 import dev.abreast.replication.feed.ClientLoad;
 import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.server.port.PortCounters;
+import dev.abreast.server.upgrade.UpgradeFile;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -29,6 +30,7 @@ public final class ReplicationBridge implements Replication.Listener {
   private final int cores;
   private final GuardRoom guardRoom = new GuardRoom(Runtime.getRuntime().maxMemory() / 16);
   private @Nullable Graph graph;
+  private @Nullable UpgradeFile upgrade;
   private volatile @Nullable LiveEngine engine;
   private volatile @Nullable Lane guardLane;
 
@@ -40,6 +42,11 @@ public final class ReplicationBridge implements Replication.Listener {
     this.cores = cores;
     this.limits = limits;
     this.traffic = traffic;
+  }
+
+  /** Lays a file over the definitions of each graph. Call it before replication starts. */
+  synchronized void upgradeWith(@Nullable UpgradeFile file) {
+    upgrade = file;
   }
 
   /**
@@ -59,6 +66,9 @@ public final class ReplicationBridge implements Replication.Listener {
 
   @Override
   public synchronized void onGraph(Graph replacement) {
+    if (upgrade != null) {
+      replacement.overlayDefinitions(upgrade::overlayOn);
+    }
     graph = replacement;
     LiveEngine running = engine;
     if (running != null) {

@@ -1,7 +1,9 @@
 package dev.abreast.cli;
 
+import dev.abreast.graph.Definitions;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.graph.checkpoint.CheckpointStart;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -35,6 +37,16 @@ final class Backups {
     FileChannel in = FileChannel.open(file);
     try (in) {
       return Graph.read(through.apply(in), GraphOptions.DEFAULT);
+    } catch (IOException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** It reads only the start of the file. */
+  static Definitions definitionsIn(Path file) throws IOException {
+    FileChannel in = FileChannel.open(file);
+    try (in) {
+      return CheckpointStart.read(in).definitions();
     } catch (IOException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }

@@ -30,7 +30,7 @@ import picocli.CommandLine.Parameters;
 final class ClusterCommand implements Callable<Integer> {
   private static final Layout DEFAULT = new Layout(3, 0, 7400);
   private static final Set<String> FILE_OPTIONS =
-      Set.of("--secret-file", "--tls-cert", "--tls-key", "--jwks");
+      Set.of("--secret-file", "--tls-cert", "--tls-key", "--jwks", "--upgrade");
 
   @Option(
       names = "--dir",

@@ -27,10 +27,14 @@ final class ClusterFiles {
 
   /** Data put straight into a cluster's folder would be passed over when that cluster starts. */
   static Path requireNodeFolder(Path data) {
+    return requireNodeFolder(data, "--data");
+  }
+
+  static Path requireNodeFolder(Path data, String option) {
     if (Files.exists(new ClusterFiles(data).layoutFile)) {
       throw new IllegalArgumentException(
-          "%s is a whole cluster's folder; --data takes one node's, such as %s"
-              .formatted(data, data.resolve("voter-1")));
+          "%s is a whole cluster's folder; %s takes one node's, such as %s"
+              .formatted(data, option, data.resolve("voter-1")));
     }
     return data;
   }

@@ -1,6 +1,8 @@
 package dev.abreast.cli;
 
+import dev.abreast.cypher.Coverage;
 import dev.abreast.cypher.Policies;
+import dev.abreast.graph.Definitions;
 import dev.abreast.live.terms.Fitness;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +38,8 @@ import picocli.CommandLine.Spec;
     footer = {
       "  echo '{\"mine\": {\"query\": \"MATCH (l:Load {carrier: $$auth.carrier}) RETURN l.id\"}}' > names.json",
       "  abreast define names.json",
-      "  abreast define --json > names.json"
+      "  abreast define --json > names.json",
+      "  abreast define --check --upgrade upgrade.json"
     })
 final class DefineCommand implements Callable<Integer> {
   static final String PATH = "/v1/definitions";
@@ -56,6 +60,21 @@ final class DefineCommand implements Callable<Integer> {
           "Store nothing. List the cluster's definitions, as any file would leave them, that this release refuses, and how to mend each.")
   private boolean check;
 
+  @Option(
+      names = "--upgrade",
+      paramLabel = "FILE",
+      description =
+          "With --check: write an upgrade file for the definitions of a release before 0.10.0, for you to review. If FILE exists, check it as it is.")
+  private @Nullable Path upgrade;
+
+  @Option(
+      names = "--from",
+      paramLabel = "PATH",
+      description =
+          "List or check the definitions in a node's data folder, a backup or an archive, which stays unchanged.")
+  private @Nullable Path source;
+
+  @Mixin private Until until;
   @Spec private CommandSpec spec;
 
   @Mixin private Format format;
@@ -64,14 +83,18 @@ final class DefineCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    requireFittingOptions();
+    if (upgrade != null) {
+      return check(UpgradeReview.of(upgrade, decode(List.of(stored()))));
+    }
     if (check) {
-      return check(file == null ? List.of(connection.get(PATH)) : withKept(read(file)));
+      return check(file == null ? List.of(stored()) : withKept(read(file)));
     }
     if (file == null) {
       if (replace) {
         throw new IllegalArgumentException("--replace needs a file");
       }
-      byte[] all = connection.get(PATH);
+      byte[] all = stored();
       format.print(() -> all, () -> table(all));
       return Exit.OK;
     }
@@ -83,12 +106,39 @@ final class DefineCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
+  private void requireFittingOptions() {
+    if (upgrade != null && (!check || file != null || replace)) {
+      throw new IllegalArgumentException("--upgrade needs --check, and goes with no other file");
+    }
+    if (source != null && file != null && !check) {
+      throw new IllegalArgumentException("--from only reads, so with a file it needs --check");
+    }
+    if (until.isGiven() && source == null) {
+      throw new IllegalArgumentException("--until needs --from, with an archive");
+    }
+  }
+
+  /** The definitions of the cluster, or else of the source. */
+  private byte[] stored() throws IOException, InterruptedException {
+    if (source == null) {
+      return connection.get(PATH);
+    }
+    Definitions saved = until.definitionsIn(source);
+    if (upgrade != null && !saved.awaitUpgrade() && !saved.byName().isEmpty()) {
+      throw new IllegalArgumentException(
+          "the definitions in %s have been upgraded, so no upgrade file applies; change them with 'abreast define'"
+              .formatted(source));
+    }
+    return DefinitionJson.encode(saved.all());
+  }
+
   /** A file, after the stored definitions that it joins. It needs no cluster if none is named. */
   private List<byte[]> withKept(byte[] given) throws IOException, InterruptedException {
     try {
-      return replace ? List.of(given) : List.of(connection.get(PATH), given);
+      return replace ? List.of(given) : List.of(stored(), given);
     } catch (AbreastException e) {
-      if (spec.commandLine().getParseResult().hasMatchedOption("--url")
+      if (source != null
+          || spec.commandLine().getParseResult().hasMatchedOption("--url")
           || System.getenv("ABREAST_URL") != null) {
         throw e;
       }
@@ -99,30 +149,63 @@ final class DefineCommand implements Callable<Integer> {
     }
   }
 
-  private int check(List<byte[]> files) {
+  /** What these files leave, one after another. */
+  private static Map<String, Definition> decode(List<byte[]> files) {
     Map<String, Definition> all = new LinkedHashMap<>();
     for (byte[] json : files) {
       DefinitionJson.decode(json, 0, json.length)
           .forEach((name, definition) -> all.compute(name, (_, _) -> definition));
     }
-    Policies policies = Fitness.soundPolicies(all.values());
-    Map<String, List<String>> faults = new LinkedHashMap<>();
-    all.forEach((name, definition) -> faults.put(name, Fitness.faults(definition, policies)));
-    faults.values().removeIf(List::isEmpty);
+    return all;
+  }
+
+  private int check(List<byte[]> files) {
+    Map<String, Definition> all = decode(files);
+    Map<String, List<String>> faults = faultsOf(all);
     if (file != null && faults.isEmpty()) {
       var _ = DefinitionRules.checked(files.getLast());
       DefinitionRules.requireInOrder(all);
-      if (DefinitionJson.encode(all).length > Limits.DEFINITION_BYTES) {
-        throw new AbreastException(
-            ErrorCode.TOO_LARGE,
-            "all definitions together would pass the limit of %d bytes"
-                .formatted(Limits.DEFINITION_BYTES));
-      }
+      requireRoomFor(all);
     }
+    if (file == null && !Coverage.uncovered(all).isEmpty()) {
+      System.err.println(
+          "If a release before 0.10.0 stored these, add --upgrade FILE to write an upgrade file.");
+    }
+    return report("", faults);
+  }
+
+  private int check(UpgradeReview review) {
+    requireRoomFor(review.outcome());
+    Map<String, List<String>> faults = faultsOf(review.outcome());
+    review
+        .lapses()
+        .forEach((name, why) -> faults.computeIfAbsent(name, _ -> new ArrayList<>()).addFirst(why));
+    return report(review.summary(), faults);
+  }
+
+  private static Map<String, List<String>> faultsOf(Map<String, Definition> all) {
+    Policies policies = Fitness.soundPolicies(all.values());
+    Map<String, List<String>> faults = new LinkedHashMap<>();
+    all.forEach((name, definition) ->
+        faults.put(name, new ArrayList<>(Fitness.faults(definition, policies))));
+    faults.values().removeIf(List::isEmpty);
+    return faults;
+  }
+
+  private static void requireRoomFor(Map<String, Definition> all) {
+    if (DefinitionJson.encode(all).length > Limits.DEFINITION_BYTES) {
+      throw new AbreastException(
+          ErrorCode.TOO_LARGE,
+          "all definitions together would pass the limit of %d bytes"
+              .formatted(Limits.DEFINITION_BYTES));
+    }
+  }
+
+  private int report(String preface, Map<String, List<String>> faults) {
     var text = new StringBuilder(faults.isEmpty() ? "no definition is refused to consoles\n" : "");
     faults.forEach((name, own) ->
         own.forEach(each -> text.append(name).append(": ").append(each).append("\n\n")));
-    format.print(() -> ValueJson.encode(faults), text::toString);
+    format.print(() -> ValueJson.encode(faults), () -> preface + text);
     return faults.isEmpty() ? Exit.OK : Exit.REFUSED;
   }
 

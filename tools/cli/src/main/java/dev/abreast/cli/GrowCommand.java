@@ -99,6 +99,7 @@ final class GrowCommand implements Callable<Integer> {
             + "Where nodes have a secret, give each the one in %s, and make new tokens with it.%n"
             + "Clients must connect afresh. No node starts on %s any more.%n",
         new NewSecret(to).file, data);
+    UpgradeOption.adviseOn(to);
     return Exit.OK;
   }
 

@@ -159,6 +159,7 @@ final class RecoverCommand implements Callable<Integer> {
     for (Path kept : home.kept().list()) {
       warn(kept + " has earlier files of this node.");
     }
+    UpgradeOption.adviseOn(home.path());
   }
 
   /** The text may quote a summary. */

@@ -5,6 +5,7 @@ import dev.abreast.graph.Definitions;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.constraint.ConstraintCodec;
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.store.Registers;
 import dev.abreast.graph.store.Registers.Register;
 import dev.abreast.graph.store.Store;
 import dev.abreast.model.Constraint;
@@ -17,10 +18,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,22 +53,55 @@ public final class DefinitionHistory {
 
   private volatile @Nullable Narrowed narrowed;
 
+  /** Gives the names that this node puts in place of stored ones that await an upgrade. */
+  private volatile @Nullable Function<Definitions, Map<String, Definition>> overlay;
+
+  /** The last answer of {@link #withOverlay}, and what it was made from. */
+  private record Overlaid(Definitions stored, Definitions answer) {}
+
+  private volatile @Nullable Overlaid overlaid;
+
   DefinitionHistory(Store store) {
     this.store = store;
-    Definitions named = load(store.registers.get(Register.DEFINITIONS));
+    Definitions named = load(store.registers);
     var constraints = ConstraintCodec.decodeAll(store.registers.get(Register.CONSTRAINTS));
     versions = List.of(new Version(named.constrained(named.revision(), constraints), 0));
   }
 
+  /** As {@link dev.abreast.graph.Graph#overlayDefinitions}. */
+  public void setOverlay(Function<Definitions, Map<String, Definition>> replacements) {
+    overlay = replacements;
+  }
+
   /** Those in force at a revision that has been published, or null if they are forgotten. */
   public @Nullable Definitions at(long revision) {
+    Definitions stored = storedAt(revision);
+    return stored == null ? null : forLabelsInUse(withOverlay(stored));
+  }
+
+  /** The same as the log has them. */
+  public @Nullable Definitions storedAt(long revision) {
     List<Version> all = versions;
     for (int i = 0; i < all.size(); i++) {
       if (all.get(i).definitions.revision() <= revision) {
-        return forLabelsInUse(all.get(i).definitions);
+        return all.get(i).definitions;
       }
     }
     return null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing them would take as long as the work saved.
+  private Definitions withOverlay(Definitions stored) {
+    var replacements = stored.awaitUpgrade() ? overlay : null;
+    if (replacements == null) {
+      return stored;
+    }
+    Overlaid known = overlaid;
+    if (known == null || known.stored != stored) {
+      known = new Overlaid(stored, stored.overlaid(replacements.apply(stored)));
+      overlaid = known;
+    }
+    return known.answer;
   }
 
   /** Tells the policies which labels share a vertex, at any revision in history. */
@@ -117,7 +153,11 @@ public final class DefinitionHistory {
             changed.put(name, definition);
           }
         });
-    Definitions next = old.next(revision, byName);
+    if (old.awaitUpgrade() && store.level.marksDefinitions()) {
+      // Each node's overlay ends here, and may have replaced any of the names.
+      byName.replaceAll((_, entry) -> new Definitions.Entry(entry.definition(), revision));
+    }
+    Definitions next = old.next(revision, byName, store.level);
     byte[] json = DefinitionJson.encode(next.all());
     if (json.length > Limits.DEFINITION_BYTES) {
       return new Failure(
@@ -126,6 +166,9 @@ public final class DefinitionHistory {
               .formatted(json.length, Limits.DEFINITION_BYTES));
     }
     save(next, json);
+    if (store.level.marksDefinitions()) {
+      store.registers.set(Register.DEFINED_AT_LEVEL, new byte[] {(byte) store.level.number()});
+    }
     add(
         new Version(
             next,
@@ -171,7 +214,9 @@ public final class DefinitionHistory {
     versions = kept;
   }
 
-  private static Definitions load(byte[] saved) {
+  /** The names that a checkpoint's registers hold, without the constraints. */
+  public static Definitions load(Registers registers) {
+    byte[] saved = registers.get(Register.DEFINITIONS);
     if (saved.length == 0) {
       return Definitions.NONE;
     }
@@ -183,6 +228,6 @@ public final class DefinitionHistory {
         .forEach((name, definition) ->
             byName.put(
                 name, new Definitions.Entry(Objects.requireNonNull(definition), in.readLong())));
-    return new Definitions(revision, byName);
+    return new Definitions(revision, byName, registers.get(Register.DEFINED_AT_LEVEL).length == 0);
   }
 }

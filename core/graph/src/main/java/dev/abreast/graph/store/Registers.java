@@ -60,7 +60,9 @@ public final class Registers {
     TRIALS,
 
     /** Two revisions by which names age, from feature level 10. */
-    REUSE_CLOCK
+    REUSE_CLOCK,
+    /** The level at which the named queries and writes were last stored, from feature level 11. */
+    DEFINED_AT_LEVEL
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);

@@ -102,7 +102,11 @@ final class RaftDisk implements Closeable {
   }
 
   static Path filesOf(DataFolder folder) {
-    return folder.path().resolve("raft");
+    return filesOf(folder.path());
+  }
+
+  static Path filesOf(Path data) {
+    return data.resolve("raft");
   }
 
   static VoteFile openVote(DataFolder folder) throws IOException {

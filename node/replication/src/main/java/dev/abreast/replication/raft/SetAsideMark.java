@@ -27,14 +27,18 @@ record SetAsideMark(long index, long applied, List<Address> voters) {
 
   /** The folder's mark, or null if it has none that still holds. */
   static @Nullable SetAsideMark read(DataFolder folder) throws IOException {
-    Path file = fileOf(folder);
+    return read(folder.path());
+  }
+
+  static @Nullable SetAsideMark read(Path data) throws IOException {
+    Path file = fileOf(data);
     try (FileChannel channel = FileChannel.open(file)) {
       ByteBuffer fields = FORMAT.readHeader(file, channel, 0);
       long index = fields.getLong();
       long appliedThen = fields.getLong();
       List<Address> voters = Peers.parseList(UTF_8.decode(fields).toString());
       // A release that knows no marks may have applied more since.
-      long applied = new AppliedMark(RaftDisk.filesOf(folder)).index();
+      long applied = new AppliedMark(RaftDisk.filesOf(data)).index();
       return applied == appliedThen || applied == AppliedMark.UNKNOWN
           ? new SetAsideMark(index, appliedThen, voters)
           : null;
@@ -44,7 +48,7 @@ record SetAsideMark(long index, long applied, List<Address> voters) {
   }
 
   static void delete(DataFolder folder) throws IOException {
-    if (Files.deleteIfExists(fileOf(folder))) {
+    if (Files.deleteIfExists(fileOf(folder.path()))) {
       Disk.syncFolder(RaftDisk.filesOf(folder));
     }
   }
@@ -53,10 +57,11 @@ record SetAsideMark(long index, long applied, List<Address> voters) {
     byte[] list = Peers.list(voters).getBytes(UTF_8);
     ByteBuffer fields = ByteBuffer.allocate(2 * Long.BYTES + list.length);
     Disk.replace(
-        fileOf(folder), FORMAT.header(fields.putLong(index).putLong(applied).put(list).array()));
+        fileOf(folder.path()),
+        FORMAT.header(fields.putLong(index).putLong(applied).put(list).array()));
   }
 
-  private static Path fileOf(DataFolder folder) {
-    return RaftDisk.filesOf(folder).resolve("set-aside");
+  private static Path fileOf(Path data) {
+    return RaftDisk.filesOf(data).resolve("set-aside");
   }
 }

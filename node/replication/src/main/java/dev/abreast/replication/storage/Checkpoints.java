@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * may call it; every call waits for the disk.
  */
 public final class Checkpoints {
+  /** Their folder's name in a data folder. */
+  public static final String FOLDER = "checkpoints";
+
   /** Stands for the parent of a whole state. */
   static final long NO_PARENT = 0;
 
@@ -44,9 +47,18 @@ public final class Checkpoints {
   /** What {@link #save} wrote. */
   public record Saved(boolean isIncrement, long bytes) {}
 
-  Checkpoints(Path folder) throws IOException {
+  Checkpoints(Path folder) {
     this.folder = folder;
-    for (Path abandoned : Disk.list(folder, ".*\\.draft")) {
+  }
+
+  /** Those of a data folder. It need not be locked if they are only read. */
+  public static Checkpoints in(Path data) {
+    return new Checkpoints(data.resolve(FOLDER));
+  }
+
+  /** Makes their folder, or drops the drafts that an earlier process left in it. */
+  void prepare() throws IOException {
+    for (Path abandoned : Disk.list(Disk.createFolder(folder), ".*\\.draft")) {
       Files.delete(abandoned);
     }
   }

@@ -52,7 +52,11 @@ final class GraphMachine implements StateMachine {
 
   /** For a command that works on a stopped voter's folder. */
   static GraphMachine offline() {
-    return new GraphMachine(GraphOptions.DEFAULT, new Unheard(), () -> {});
+    return offline(GraphOptions.DEFAULT);
+  }
+
+  static GraphMachine offline(GraphOptions options) {
+    return new GraphMachine(options, new Unheard(), () -> {});
   }
 
   @Override
