@@ -23,9 +23,9 @@ run(async () => {
   });
   const [n] = voters;
   await define(n, {
-    docs: { label: "Doc", visible: true },
     save: {
       console: true,
+      sees: "all",
       if: [{ some: "RETURN $text IS NOT NULL" }],
       do: [{ put: ["Doc", 1], set: { a: 1 } }],
     },

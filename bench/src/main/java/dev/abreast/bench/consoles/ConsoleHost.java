@@ -20,7 +20,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** Takes one share of the consoles through a run. */
@@ -78,8 +77,8 @@ public final class ConsoleHost {
    *
    * @return what the cluster must define
    */
-  public Map<String, Definition> useNames(Naming.Mint mint, Predicate<String> isFit) {
-    Naming naming = new Naming(mint, isFit, usesInFile);
+  public Map<String, Definition> useNames(Naming.Mint mint) {
+    Naming naming = new Naming(mint, usesInFile);
     for (int i = 0; i < groups.size(); i++) {
       panels.set(i, new Panels(numberOf(i), groups.get(i).members(), naming));
     }

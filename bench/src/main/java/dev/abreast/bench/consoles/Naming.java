@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,17 +36,13 @@ public final class Naming implements Logins {
   private static final int BYTES_BESIDE_A_TEXT = 100;
 
   private final Mint mint;
-  private final Predicate<String> isFit;
+
   private final Set<String> namedTexts = new HashSet<>();
   private final Map<String, String> namesByText = new ConcurrentHashMap<>();
 
-  /**
-   * Names the texts that have the most {@code uses}, as far as a cluster has room for them.
-   *
-   * @param isFit whether a cluster would let consoles use a text
-   */
-  public Naming(Mint mint, Predicate<String> isFit, Map<String, Integer> uses) {
-    this.isFit = isFit;
+  /** Names the texts that have the most {@code uses}, as far as a cluster has room for them. */
+  public Naming(Mint mint, Map<String, Integer> uses) {
+
     this.mint = mint;
     List<String> texts = new ArrayList<>(uses.keySet());
     texts.sort(
@@ -73,10 +68,7 @@ public final class Naming implements Logins {
     return definitions;
   }
 
-  /**
-   * Integers and strings become claims, unless two members disagree on one, or the text would be
-   * unfit.
-   */
+  /** Integers and strings become claims, unless two members disagree on one. */
   @Override
   public Login login(int console, Map<String, Member> members) {
     Map<String, @Nullable Object> claims = new HashMap<>();
@@ -110,7 +102,7 @@ public final class Naming implements Logins {
         rest.put(parameter.getKey(), value);
       }
     }
-    return isFit.test(text) ? named(text, rest) : chosen(member);
+    return named(text, rest);
   }
 
   private Member named(String text, Map<String, @Nullable Object> params) {

@@ -3,7 +3,6 @@ package dev.abreast.bench.cliffs;
 import dev.abreast.bench.consoles.Naming;
 import dev.abreast.bench.workload.Workload;
 import dev.abreast.bench.workload.Workload.Step;
-import dev.abreast.cypher.Cypher;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
@@ -92,7 +91,7 @@ final class Replay implements AutoCloseable {
           callers.add(new Caller(claims, confined));
           return subject;
         };
-    var naming = new Naming(mint, text -> Cypher.parse(text).objection() == null, uses);
+    var naming = new Naming(mint, uses);
     groups.replaceAll(members -> naming.login(callers.size(), members).members());
     Map<String, Definition> all = new HashMap<>(policies);
     all.putAll(naming.definitions());

@@ -14,7 +14,6 @@ class NamingTest {
   private final Naming naming =
       new Naming(
           (_, confined, claims) -> confined + " " + claims,
-          _ -> true,
           Map.of(COMMON.query(), 2, RARE.query(), 1));
 
   @Test
@@ -37,15 +36,6 @@ class NamingTest {
     assertThat(login.token()).startsWith("false");
     assertThat(login.members()).containsEntry("rare", RARE);
     assertThat(naming.definitions()).hasSize(1);
-  }
-
-  @Test
-  void aTextThatClaimsWouldMakeUnfitKeepsItsParameters() {
-    var wary = new Naming((_, _, _) -> "", _ -> false, Map.of(COMMON.query(), 1));
-
-    assertThat(wary.login(1, Map.of("m", COMMON)).members())
-        .containsEntry("m", wary.chosen(COMMON));
-    assertThat(wary.definitions().values()).containsExactly(query("RETURN $me"));
   }
 
   private static Definition query(String text) {

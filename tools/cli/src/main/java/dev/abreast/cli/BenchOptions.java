@@ -9,7 +9,6 @@ import dev.abreast.bench.consoles.HostOptions;
 import dev.abreast.bench.measure.Clock;
 import dev.abreast.bench.net.Target;
 import dev.abreast.bench.workload.WorkloadFolder;
-import dev.abreast.cypher.Cypher;
 import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.server.access.Role;
 import dev.abreast.server.access.Secret;
@@ -175,11 +174,9 @@ final class BenchOptions {
     if (secretFile != null) {
       Tokens tokens = new Tokens(Secret.read(secretFile), InstantSource.system());
       var definitions =
-          host.useNames(
-              (subject, confined, claims) ->
-                  tokens.mint(
-                      confined ? Role.CONSOLE : Role.READ, subject, Duration.ofDays(1), claims),
-              text -> Cypher.parse(text).objection() == null);
+          host.useNames((subject, confined, claims) ->
+              tokens.mint(
+                  confined ? Role.CONSOLE : Role.READ, subject, Duration.ofDays(1), claims));
       var _ = connection.post(DefineCommand.PATH, DefinitionJson.encode(definitions));
     }
   }
