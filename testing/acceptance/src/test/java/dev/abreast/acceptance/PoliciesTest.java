@@ -155,24 +155,19 @@ final class PoliciesTest extends WithTenants {
   }
 
   @Test
-  void aFormThatCannotBeProtectedIsRefusedWithOneThatCan() throws Exception {
+  void aQueryMayMixAClaimWithAFilterWhetherItIsMarkedOrUnderAPolicy() throws Exception {
     start(0);
     String bolt = token("console", "ann", "carrier=bolt");
+    String root = token("console", "bob", "carrier=bolt", "root=true");
     String mixed = "'name':'mixed','params':{'from':''}";
-    String refusal = post(port, admin, "/v1/definitions", MIXED).findPath("message").asString();
-    String rewrite = refusal.substring(refusal.indexOf("MATCH"));
-    assertThat(rewrite).contains("CASE WHEN l.carrier = $auth.carrier THEN l.note > $from");
 
-    assertThat(code(post(port, admin, "/v1/definitions/restore", MIXED))).isEqualTo("ok");
-    assertThat(code(read(bolt, mixed))).isEqualTo("forbidden");
-    var check = shell.abreast("define", url, "--token", admin, "--check");
-    assertThat(check.exitCode()).isEqualTo(3);
-    assertThat(check.out()).startsWith("mixed: ").contains(rewrite);
+    define(MIXED);
+    assertThat(rows(read(bolt, mixed))).isEqualTo("[[1]]");
+    assertThat(rows(read(root, mixed))).isEqualTo("[[1],[2]]");
 
     define("{" + LOADS + "," + MIXED.substring(1).replace("'sees':'all',", ""));
     assertThat(rows(read(bolt, mixed))).isEqualTo("[[1]]");
-    define("{'loads':null,'mixed':{'sees':'all','query':'" + rewrite + "'}}");
-    assertThat(rows(read(bolt, mixed))).isEqualTo("[[1]]");
+    assertThat(rows(read(root, mixed))).isEqualTo("[[1]]");
   }
 
   @Test
