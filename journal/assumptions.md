@@ -15,6 +15,11 @@ The rest follow from the tree that is planned, which no later pass changes.
 | Region | the lookup itself rejects what lies outside | taking it only from the finished step's tests and screen |
 | Region of `sortsAfter` | ranks follow `ORDER BY` across all types, and an index holds the vertices that lack the property | the random queries of `TermQueries`, against the oracle |
 | Search by several words | the lookup itself tests for all of them | `isTestedByLookup`, once the step has its tests |
+| Indexes prefixed by a policy's key | the key alone decides what is visible | `PolicyKey.deciding`, and `Holdback.findsOnlyVisible` at the seek itself |
+| | a key that fails leads to no vertex | `SeekStep.keysToSeek`, and `Tuples` in commits |
+| | the lookup itself makes each test that narrows it, from the row that it keeps | `isTestedByLookup`, `SeekStep.usePrefixedIndexes` and `walksAlikeForAllRows` |
+| | no further label hides a vertex with the key | the labels in use, which a view's policies name. A commit asks as it runs (`Move.UnlessCarried`) |
+| Lookup by a unique key under a policy | a value has one vertex at most. Only the secrecy of the work rests on that | `Data.uniqueKeysOf`, as it runs |
 | Seek by an element id | the element is a vertex | `Starts.addAnchor` (new) |
 | Screen | all rows pass the lookup, no part comes before the ranking, and each error can be foreseen | `Screen.of`, on the finished steps |
 | | the index's order never goes against the ranks | an origin with no NUL (new) |
@@ -31,6 +36,9 @@ The rest follow from the tree that is planned, which no later pass changes.
 | | the head has one row, or one for each group | `PartJoin.fits`, after each advance. The estimate only decides whether to try |
 | | the view's tests leave enough of its rows, and could not have rejected a row that fails | `PartEnd`, after each advance |
 | Hoisted subquery | it can't fail, or is surely computed and is the only one that can | `Hoisting.comesTo`, which no longer counts an `ELSE` |
+| Policy that reads the clock last | it allows the same elements, and sets no alarm for what its other parts hide | `ClockPoliciesTest`, and `TenantsTest` on the alarms. It keeps nothing |
+| Test of a claim before a policy | its error counts only for a row that the policy accepts | `ClaimErrorsTest` and `HiddenErrorsTest` |
+| Dear view that takes other indexes | any plan of a shape gives the same rows | `TenantJoinsTest`. It happens once, and the plan counts among the 256 KiB of `PlanVariants` |
 | Value moved into a part | its error is the view's too | `PartValues`, which otherwise hands the operands on |
 | Held value | a trial for leeway sees each use of the number | `Holds`, which gives it only to the clauses that it lists for the trial. All others read the newest value |
 | | a write that leaves a view asleep has kept the number in its range | `PlannedView.isConcerned`, for each touch |
@@ -81,6 +89,21 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | | the leader's forecast may take a stale commit to apply | the trail. `JobsTest.aStatementNeverSeesTheChangesOfAStaleCommit` |
 | | a token never comes back, so its refusal need not be remembered | the commands draw each at random |
 | Reserved labels | every write reaches the log as plain changes that name their vertices | `JobsTest.aReservedLabelRefusesEveryOtherWriterUntilTheJobEnds` and `aStageIsCheckedAsItApplies` |
+
+## Coverage and the test of writes
+
+| Mechanism | It assumes that | Made sure of by |
+| --- | --- | --- |
+| `Coverage` | a text can name a label or type only in the grammar's rule `labels` | walking the whole parse tree, and `CoverageTest`. What a pattern finds is tested by `Sealing` in any case. Its two caches hold 2M characters each |
+| `WriteCheck` | every change of a commit passes through `Transaction` | its statement being the last, and `RandomWritePoliciesTest`, which compares whole graphs |
+| | the graph before the commit is the one that its statements ran on | `Draft.rewind`, which takes the draft's own source. Its sets count against the commit's memory, and its cache holds 512K characters |
+
+## The upgrade file
+
+| Shortcut | It assumes that | Made sure of by |
+| --- | --- | --- |
+| A node's overlay of the definitions | each change of the stored ones makes every group resolve its names again, and the first at level 11 ends it everywhere | both count as a change of every name. `UpgraderTest` checks that, and `scripts/upgrade-consoles.mjs` checks each push. It keeps one set of at most 2 MiB of definitions |
+| The start's check skips the log after a checkpoint of level 11 | no later entry has a lower level | a graph's level only rises. A node that wrongly passes the check still forbids what is uncovered |
 
 ## Three faults of the unreleased 0.10.0
 

@@ -25,6 +25,7 @@ run(async () => {
   await define(n, {
     save: {
       console: true,
+      sees: "all",
       if: [{ some: "RETURN $text IS NOT NULL" }],
       do: [{ put: ["Doc", 1], set: { a: 1 } }],
     },

@@ -3,7 +3,6 @@ package dev.abreast.bench.cliffs;
 import dev.abreast.bench.consoles.Naming;
 import dev.abreast.bench.workload.Workload;
 import dev.abreast.bench.workload.Workload.Step;
-import dev.abreast.cypher.Cypher;
 import dev.abreast.graph.Checkpoint;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
@@ -92,10 +91,16 @@ final class Replay implements AutoCloseable {
           callers.add(new Caller(claims, confined));
           return subject;
         };
-    var naming = new Naming(mint, text -> Cypher.parse(text).objection() == null, uses);
+    var naming = new Naming(mint, uses);
     groups.replaceAll(members -> naming.login(callers.size(), members).members());
     Map<String, Definition> all = new HashMap<>(policies);
     all.putAll(naming.definitions());
+    if (!policies.isEmpty()) {
+      all.replaceAll((_, each) ->
+          each instanceof Definition.Query query
+              ? new Definition.Query(query.member(), true)
+              : each);
+    }
     graph.apply(OneThreadNode.START_MILLIS, List.of(CommitCodec.defining(all, true)));
   }
 

@@ -161,6 +161,14 @@ public interface Data {
   /** Whether {@link #verticesWith} may be used. All voters give the same answer. */
   boolean has(Index index);
 
+  /**
+   * The sets of properties that constraints make unique in a label. It only picks between two ways
+   * to the same rows, so it is no read.
+   */
+  default List<List<String>> uniqueKeysOf(String label) {
+    throw new UnsupportedOperationException("only the newest edition looks up unique keys");
+  }
+
   /** It may leave out those that got the value in this commit. */
   @Nullable List<Vertex> verticesWith(Index index, Object value, long most);
 
@@ -257,6 +265,14 @@ public interface Data {
    * @return how many bytes the change takes in the log
    */
   int write(Change change, boolean creates);
+
+  /**
+   * From now on it gives the graph that the commit began on. The commit keeps its changes, depends
+   * on what is read then too, and makes no more.
+   */
+  default void rewind() {
+    throw new UnsupportedOperationException("only the newest edition checks writes");
+  }
 
   /** The vertex that the last change has created. */
   default Vertex created(VertexId id) {

@@ -4,6 +4,7 @@ import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.value.Edition;
+import dev.abreast.cypher.value.Entity;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
 import java.util.EnumSet;
@@ -19,7 +20,6 @@ public final class Program {
   final List<Data.Index> indexes;
 
   final List<Data.Index> rivalIndexes;
-  final Veil veil;
 
   /** How many of its writes are a DELETE, or a loop with one. */
   final int deletes;
@@ -40,7 +40,7 @@ public final class Program {
     Plans plans = new Plans(checked, edition);
     indexes = List.copyOf(plans.indexes());
     rivalIndexes = List.copyOf(plans.rivalIndexes());
-    veil = plans.veil;
+
     Clauses compiler = new Clauses(plans, edition);
     List<Clause> clauses = query.shape().clauses();
     parts = new Part[checked.writes().size()];
@@ -61,7 +61,7 @@ public final class Program {
     this.query = query;
     indexes = compiled.indexes;
     rivalIndexes = compiled.rivalIndexes;
-    veil = compiled.veil;
+
     deletes = compiled.deletes;
     parts = compiled.parts;
     ending = compiled.ending;
@@ -123,7 +123,12 @@ public final class Program {
     return ending.rowsFor(run, new Row(query.slots()));
   }
 
-  /** Whether it has any of those. */
+  /** For a policy's condition: whether it holds for a vertex or an edge. */
+  boolean accepts(Run run, Entity element) {
+    return !ending.rowsFor(run, new Row(query.slots()).set(0, element)).isEmpty();
+  }
+
+  /** Whether it has any rows. */
   boolean hasRows(Run run) {
     return !someOfEnding.rowsFor(run, new Row(query.slots())).isEmpty();
   }

@@ -64,6 +64,9 @@ public final class Transaction {
   private long stem;
   private long namesMade;
 
+  /** Null unless a statement that was prepared stands for one. */
+  private @Nullable WriteCheck writeCheck;
+
   /**
    * @param newStem gives a number that no other commit has, for the ids that this one makes up
    * @param clockMillis gives the commit's time, and is asked only if a query reads it
@@ -111,18 +114,41 @@ public final class Transaction {
   /**
    * Plans a query, which must come before the commit's first change.
    *
-   * @param wantsNoRow whether it is that of a {@code none} guard
    * @param indexes is told of each index that would serve, now or once a query runs, and may make
    *     the data have it
    */
-  public Program prepare(
-      Member member, boolean mayWrite, boolean wantsNoRow, Consumer<Data.Index> indexes) {
+  public Program prepare(Member member, boolean mayWrite, Consumer<Data.Index> indexes) {
     budget.charge((long) STEPS_PER_CHAR * member.query().length());
     reader.onWanted = indexes;
 
-    boolean isStrict = wantsNoRow && edition.atLeast(Edition.SIXTH);
-    Program program =
-        programOf(new Cypher.Source(isStrict ? strictly(member) : member, mayWrite, edition));
+    Program program = programOf(new Cypher.Source(member, mayWrite, edition));
+    if (mayWrite && Policies.isWriteCheck(member)) {
+      writeCheck = new WriteCheck(member, budget);
+      writeCheck.indexedPrograms().forEach(condition -> followIndexes(condition, indexes));
+    }
+    followIndexes(program, indexes);
+    return program;
+  }
+
+  /** Whether its last statement only stands for the test of its writes, and so returns nothing. */
+  public boolean checksWrites() {
+    return writeCheck != null;
+  }
+
+  /**
+   * One that reads the graph as it was before this commit, within the same budget. This one must
+   * not be used afterwards.
+   */
+  Transaction rewound(List<Program> programs) {
+    data.rewind();
+    var before = new Transaction(data, budget, newStem, clockMillis, newUuid, edition);
+    before.racing = racing;
+    before.reader.onWanted = reader.onWanted;
+    programs.forEach(program -> before.followIndexes(program, _ -> {}));
+    return before;
+  }
+
+  private void followIndexes(Program program, Consumer<Data.Index> indexes) {
     for (int i = 0; i < program.indexes.size(); i++) {
       indexes.accept(program.indexes.get(i));
       reader.follow(program.indexes.get(i));
@@ -130,7 +156,6 @@ public final class Transaction {
     for (int i = 0; i < program.rivalIndexes.size(); i++) {
       reader.follow(program.rivalIndexes.get(i));
     }
-    return program;
   }
 
   private Program programOf(Cypher.Source source) {
@@ -146,12 +171,6 @@ public final class Transaction {
 
   /** Why a guard doesn't hold, or null if it does. The reason quotes no data. */
   public @Nullable String check(Guard.ByQuery guard, Program prepared) {
-    return prepared.veil.isNeeded(reader)
-        ? budget.<@Nullable String>veiled(() -> runGuard(guard, prepared))
-        : runGuard(guard, prepared);
-  }
-
-  private @Nullable String runGuard(Guard.ByQuery guard, Program prepared) {
     Run run = new Run(prepared, guard.query().params(), this);
     try {
       List<Row> rows = guard instanceof Guard.Unchanged ? prepared.rows(run) : List.of();
@@ -167,18 +186,9 @@ public final class Transaction {
     }
   }
 
-  /** The query of a {@code none} guard as it has to run: see {@link Cypher#strictly}. */
-  public static Member strictly(Member query) {
-    return query.params().keySet().stream().anyMatch(Query::isClaim)
-        ? new Member(Cypher.strictly(query.query()), query.params())
-        : query;
-  }
-
   /** Why a guard whose query has failed just doesn't hold, or null if its caller gets the error. */
   public static @Nullable String objection(Guard.ByQuery guard, Failure error) {
-    if (error.equals(QueryError.DOUBT.failure())) {
-      return error.message();
-    }
+
     return error.code() == ErrorCode.QUERY_FAILED && Policies.isMarked(guard)
         ? "the query fails on the data"
         : null;
@@ -199,12 +209,10 @@ public final class Transaction {
 
   /** Runs a statement, and returns what its RETURN gives. */
   public Rows run(Member statement, Program prepared) {
-    return prepared.veil.isNeeded(reader)
-        ? budget.veiled(() -> runStatement(statement, prepared))
-        : runStatement(statement, prepared);
-  }
-
-  private Rows runStatement(Member statement, Program prepared) {
+    if (writeCheck != null && Policies.isWriteCheck(statement)) {
+      writeCheck.run(this);
+      return NO_ROWS;
+    }
     Run run = new Run(prepared, statement.params(), this);
     try {
       List<Row> rows = prepared.run(run, new Writes(run, Policies.parameterOf(statement)));
@@ -221,12 +229,14 @@ public final class Transaction {
    * Applies one of the commit's plain changes, for later statements to see. That costs no steps.
    */
   public void apply(Change change) {
+    noteForCheck(change);
     data.apply(change);
     follow(change);
   }
 
   /** Makes a change of a statement, as {@link Data#write} does. */
   void write(Change change, boolean creates) {
+    noteForCheck(change);
     int bytes = data.write(change, creates);
     follow(change);
     budget.charge(STEPS_PER_CHANGE + bytes / BYTES_PER_STEP);
@@ -251,6 +261,12 @@ public final class Transaction {
   String newName() {
     stem = namesMade == 0 ? newStem.getAsLong() : stem;
     return "#" + stem + "." + namesMade++;
+  }
+
+  private void noteForCheck(Change change) {
+    if (writeCheck != null) {
+      writeCheck.note(change, reader);
+    }
   }
 
   private void follow(Change change) {

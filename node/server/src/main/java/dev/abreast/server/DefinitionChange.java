@@ -9,6 +9,7 @@ import dev.abreast.model.Definition;
 import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.server.DefinitionEndpoints.Mode;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -21,6 +22,14 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
   /** The commit, with no condition yet. */
   byte[] encode() {
     return CommitCodec.defining(given, mode == Mode.REPLACE);
+  }
+
+  /** The same with policies that check writes. A restore keeps each as its backup has it. */
+  DefinitionChange restated() {
+    Map<String, @Nullable Definition> restated = new LinkedHashMap<>(given);
+    restated.replaceAll((_, definition) ->
+        definition instanceof Definition.Policy policy ? policy.restated() : definition);
+    return mode == Mode.RESTORE ? this : new DefinitionChange(restated, mode);
   }
 
   /** The lowest level at which every node can read and obey these definitions. */
@@ -48,6 +57,8 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
       return FeatureLevel.ELEVEN;
     }
     return switch (definition) {
+      case Definition _ when definition.seesAll() -> FeatureLevel.ELEVEN;
+      case Definition.Policy policy when policy.writable() != null -> FeatureLevel.ELEVEN;
       case Definition typed when !typed.types().isEmpty() -> FeatureLevel.EIGHT;
       case Definition.Write write when !write.messages().isEmpty() -> FeatureLevel.EIGHT;
       case Definition.Write write when !write.seeingAll().isEmpty() -> FeatureLevel.SEVEN;

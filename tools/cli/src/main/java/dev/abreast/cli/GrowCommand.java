@@ -103,6 +103,7 @@ final class GrowCommand implements Callable<Integer> {
         new NewSecret(to).file,
         ClusterIds.url("http://HOST:PORT", String.valueOf(DataFolder.readClusterId(to))),
         data);
+    UpgradeOption.adviseOn(to);
     return Exit.OK;
   }
 

@@ -2,6 +2,7 @@ package dev.abreast.graph.apply;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.OutcomeCodec;
@@ -120,7 +121,7 @@ public final class QueryRun {
   @Nullable String check(int flags, Bytes in) {
     if (verdicts == null) {
       return this.<@Nullable String>refusing(() -> {
-        Prepared query = read(in, false, QueryGuards.wantsNoRow(flags));
+        Prepared query = read(in, false);
         Guard.ByQuery guard = QueryGuards.guard(flags, query.member, in);
         return requireNonNull(transaction).check(guard, query.program);
       });
@@ -183,7 +184,7 @@ public final class QueryRun {
     while (statements.size() < count) {
       int changesBefore = commit.in.readVarint();
       index = changesBefore + statements.size();
-      statements.add(new Statement(changesBefore, refusing(() -> read(commit.in, true, false))));
+      statements.add(new Statement(changesBefore, refusing(() -> read(commit.in, true))));
     }
     return count > 0;
   }
@@ -202,8 +203,13 @@ public final class QueryRun {
         for (; index - results.size() < statement.changesBefore(); index++) {
           running.apply(ChangeReader.next(commit));
         }
-        around.accept(
-            () -> results.add(running.run(statement.query.member, statement.query.program)));
+        int own = index;
+        // No one change is to blame if the test of all the commit's writes fails.
+        index = Policies.isWriteCheck(statement.query.member) ? Failure.NONE : own;
+        around.accept(() -> {
+          results.add(running.run(statement.query.member, statement.query.program));
+          index = own;
+        });
         index++;
       }
       return results;
@@ -226,6 +232,9 @@ public final class QueryRun {
   }
 
   private byte[] encodeResults() {
+    if (requireNonNull(transaction).checksWrites()) {
+      results.removeLast();
+    }
     boolean hasColumns = false;
     for (Rows rows : results) {
       hasColumns |= !rows.columns().isEmpty();
@@ -246,14 +255,13 @@ public final class QueryRun {
     return kept;
   }
 
-  private Prepared read(Bytes in, boolean mayWrite, boolean wantsNoRow) {
+  private Prepared read(Bytes in, boolean mayWrite) {
     int start = in.at;
     int parameterBytes = QueryGuards.skipMember(in);
     budget.charge(parameterBytes / PARAMETER_BYTES_PER_STEP);
     budget.take(HeapBytes.ofJson(in.data, in.at - parameterBytes, in.at));
     Member member = QueryGuards.member(in.seek(start));
-    return new Prepared(
-        member, requireNonNull(transaction).prepare(member, mayWrite, wantsNoRow, indexes));
+    return new Prepared(member, requireNonNull(transaction).prepare(member, mayWrite, indexes));
   }
 
   /** Turns whatever stops a query into a {@link Refusal}. */

@@ -61,8 +61,12 @@ public final class Registers {
 
     /** Two revisions by which names age, from feature level 10. */
     REUSE_CLOCK,
+
     /** The jobs, from feature level 11. It is current only in a checkpoint. */
-    JOBS
+    JOBS,
+
+    /** The level at which the named queries and writes were last stored, from feature level 11. */
+    DEFINED_AT_LEVEL
   }
 
   private volatile Map<Register, byte[]> values = new EnumMap<>(Register.class);
