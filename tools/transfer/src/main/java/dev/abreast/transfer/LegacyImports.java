@@ -60,7 +60,7 @@ final class LegacyImports {
     return id.equals(HalfLoaded.MARK.id());
   }
 
-  private static boolean isBookmark(String id, Map<String, @Nullable Object> properties) {
+  private static boolean isBookmark(String id, Map<String, ?> properties) {
     return !isMark(id) && ID.matcher(id).matches() && properties.get("batches") instanceof Long;
   }
 
@@ -157,7 +157,7 @@ final class LegacyImports {
 
   /** A record's state has the names of the bookmark's properties. */
   private static LoadRecord ofBookmark(
-      String id, Map<String, @Nullable Object> properties, List<String> receipts) {
+      String id, Map<String, ? extends @Nullable Object> properties, List<String> receipts) {
     Map<String, @Nullable Object> state = new HashMap<>(properties);
     state
         .keySet()
