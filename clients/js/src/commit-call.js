@@ -26,6 +26,12 @@ const KEY_USED = ["expired", "seq_reused", "outcome_forgotten"];
 const OTHER_SCOPE = "the client's subject or role has changed since";
 const TOO_OLD = "it is so old that the cluster may have forgotten its writer";
 
+/**
+ * A recovered cluster's id starts with the last part of the id of the one that it replaces.
+ * @type {(id: string | undefined, former: string) => boolean | undefined}
+ */
+const replaces = (id, former) => id?.startsWith(`${String(former).split("-").at(-1)}-`);
+
 /** @param {AbreastError} refusal */
 function settles({ code, revision }) {
   return (
@@ -68,7 +74,8 @@ export class CommitCall extends Call {
    * @param {Commit} commit
    */
   constructor(session, writer, { deadline, cluster, ...commit }) {
-    if (deadline !== undefined && !(Number.isInteger(Number(deadline)) && deadline >= 0)) {
+    const isWhole = typeof deadline === "bigint" || Number.isInteger(deadline);
+    if (deadline !== undefined && !(isWhole && deadline >= 0)) {
       const message = '"deadline" must be a whole number of Unix milliseconds';
       throw new AbreastError({ code: "bad_request", message });
     }
@@ -111,7 +118,7 @@ export class CommitCall extends Call {
       const empty = { op: "commit", id: this.id, cluster, ...this.#key, deadline: 0, do: [] };
       return this.sending(encode(empty));
     }
-    if (!turn && cluster !== link.cluster) doubt.assumeEarlierAttempt();
+    if (!turn && this.#cluster && replaces(link.cluster, this.#cluster)) doubt.assumeEarlierAttempt();
     let fields = `"cluster":${JSON.stringify(cluster)},${this.#deadlineFields(now)}`;
     if (turn) fields += `"follows":${turn.before?.seq ?? 0},`;
     doubt.attemptBegan(now);

@@ -3,6 +3,7 @@ package dev.abreast.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.protocol.ClusterIds;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -93,7 +94,7 @@ final class CommitCall extends Call<Response.Committed> {
       send(with(usingUpKey(), named));
       return;
     }
-    if (cluster != null && !cluster.equals(session.link.cluster())) {
+    if (cluster != null && ClusterIds.replaces(requireNonNull(session.link.cluster()), cluster)) {
       doubt.assumeEarlierAttempt();
     }
     String fields = named + deadlineFields(now) + (turn == null ? "" : turn.fields());

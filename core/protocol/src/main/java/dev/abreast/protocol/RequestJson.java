@@ -156,6 +156,7 @@ public final class RequestJson {
     }
     if (request instanceof Request.Commit resent
         && resent.commit().retryKey() != null
+        && resent.attempt() != Request.Attempt.FIRST
         && ClusterIds.replaces(cluster, named)) {
       return new Request.Commit(resent.id(), resent.commit(), Request.Attempt.AFTER_RECOVERY);
     }

@@ -25,7 +25,7 @@ final class RequestScope {
     }
     // A node that has yet to hear of the leader's clock has only its own, which may be wrong.
     backend.requireVerified();
-    if (backend.clusterMillis() > Long.parseLong(deadline)) {
+    if (backend.clusterMillis(System.currentTimeMillis()) > Long.parseLong(deadline)) {
       // Only the log could say that no other attempt has applied.
       throw new AbreastException(
           ErrorCode.OUTCOME_FORGOTTEN,
