@@ -43,3 +43,9 @@ It is a path, `/cluster/ID`. A query or a fragment would break `curl $URL/v1/com
 Today's clients take it off and compare it with `hello`, so they also work with nodes of 0.9.3. Tokens have no id, since `abreast token` runs with nothing but the secret.
 
 A client still doesn't put the id of the cluster that it happened to reach on a bare `min`. That would prove nothing on a connection that is already bound to it, and would switch off the refusal by a leftover node.
+
+## Cost
+
+The three fields made a small commit's decoding take 1.63 µs in place of 1.27, by the thread's CPU time on a busy machine. Much of that was the search for repeated and stray fields in lists.
+With a bit for each field it takes 1.29 µs, so the fields cost no more than that saves. A commit grows by 68 bytes on the wire and 8 in the log.
+A lone voter's whole CPU for a commit varied from 14 to 22 µs between rounds, with or without the fields, which was too noisy to compare.

@@ -118,7 +118,8 @@ export class CommitCall extends Call {
       const empty = { op: "commit", id: this.id, cluster, ...this.#key, deadline: 0, do: [] };
       return this.sending(encode(empty));
     }
-    if (!turn && this.#cluster && replaces(link.cluster, this.#cluster)) doubt.assumeEarlierAttempt();
+    if (!turn && this.#cluster && replaces(link.cluster, this.#cluster))
+      doubt.assumeEarlierAttempt();
     let fields = `"cluster":${JSON.stringify(cluster)},${this.#deadlineFields(now)}`;
     if (turn) fields += `"follows":${turn.before?.seq ?? 0},`;
     doubt.attemptBegan(now);

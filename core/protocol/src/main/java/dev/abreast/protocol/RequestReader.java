@@ -1,5 +1,7 @@
 package dev.abreast.protocol;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +54,20 @@ final class RequestReader {
           "leave", List.of(),
           "auth", List.of("token"));
 
-  private final List<String> given = new ArrayList<>();
+  /** Every field. A set of them is a long, with a bit for each one's index. */
+  private static final List<String> NAMES =
+      Stream.concat(ENVELOPE.stream(), FIELDS.values().stream().flatMap(List::stream).sorted())
+          .distinct()
+          .toList();
+
+  private static final Map<String, Long> BITS =
+      NAMES.stream().collect(toMap(name -> name, name -> 1L << NAMES.indexOf(name)));
+
+  private static final Map<String, Long> ALLOWED =
+      FIELDS.entrySet().stream()
+          .collect(toMap(Map.Entry::getKey, op -> bitsOf(ENVELOPE) | bitsOf(op.getValue())));
+
+  private long given;
   private final boolean isBody;
   private final Consumer<Change> changeSink;
   private @Nullable String op;
@@ -99,23 +115,35 @@ final class RequestReader {
   Request read(JsonInput in) {
     in.beginObject();
     for (String name; (name = in.nextField()) != null; ) {
-      in.once(!given.contains(name));
-      given.add(name);
+      long bit = bitOf(name);
+      in.once((given & bit) == 0);
+      given |= bit;
       readField(in, name);
     }
     if (op == null) {
       throw bad("the field \"op\" is missing; the ops are " + OPS);
     }
-    List<String> allowed = FIELDS.getOrDefault(op, List.of());
-    for (String name : given) {
-      if (!allowed.contains(name) && !ENVELOPE.contains(name)) {
-        throw bad("\"%s\" is not a field of %s; its fields are %s".formatted(name, op, fields()));
-      }
+    long strays = given & ~ALLOWED.getOrDefault(op, 0L);
+    if (strays != 0) {
+      String name = NAMES.get(Long.numberOfTrailingZeros(strays));
+      throw bad("\"%s\" is not a field of %s; its fields are %s".formatted(name, op, fields()));
     }
     if (!isBody && !op.equals("auth") && !op.equals("leave")) {
       require("id");
     }
     return build(op);
+  }
+
+  private static long bitOf(String name) {
+    return BITS.getOrDefault(name, 0L);
+  }
+
+  private static long bitsOf(List<String> names) {
+    return names.stream().mapToLong(RequestReader::bitOf).sum();
+  }
+
+  private boolean has(String name) {
+    return (given & bitOf(name)) != 0;
   }
 
   private void readField(JsonInput in, String name) {
@@ -220,18 +248,18 @@ final class RequestReader {
   }
 
   private Commit commit() {
-    if (given.contains("params")) {
+    if (has("params")) {
       require("name");
     }
     if (namedWrite != null) {
-      if (given.contains("do")) {
+      if (has("do")) {
         throw bad("\"name\" and \"do\" cannot both be given");
       }
       changeSink.accept(new Change.Cypher(Member.named(namedWrite, writeParams)));
     } else if (guards.isEmpty() && jobSteps.isEmpty()) {
       require("do");
     }
-    if (writer != null || given.contains("seq") || given.contains("follows")) {
+    if (writer != null || has("seq") || has("follows")) {
       require("writer");
       require("seq");
     }
@@ -253,7 +281,7 @@ final class RequestReader {
   }
 
   private Request modify() {
-    if (!given.contains("drop")) {
+    if (!has("drop")) {
       require("set");
     }
     for (String name : drop) {
@@ -313,7 +341,7 @@ final class RequestReader {
   }
 
   private void require(String name) {
-    if (!given.contains(name)) {
+    if (!has(name)) {
       throw bad("the field \"" + name + "\" is missing");
     }
   }
