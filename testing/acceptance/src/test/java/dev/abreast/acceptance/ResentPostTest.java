@@ -32,6 +32,7 @@ class ResentPostTest extends WithTenants {
           held.complete(new Held(body, Objects.requireNonNullElse(key, "none")));
           exchange.close();
         });
+    passOnStatus(mute);
     mute.start();
     try {
       String first = "127.0.0.1:" + mute.getAddress().getPort();
@@ -67,6 +68,7 @@ class ResentPostTest extends WithTenants {
                   .toArray(String[]::new));
           exchange.close();
         });
+    passOnStatus(mute);
     mute.start();
     String open = quoted("{'open':{'query':'RETURN 1'}}");
     try {
@@ -82,6 +84,7 @@ class ResentPostTest extends WithTenants {
 
     JsonNode answer = Wire.json(Wire.http(port, "/v1/definitions", open, late.join()).body());
 
+    assertThat(late.join()).contains("Abreast-cluster", "Abreast-deadline");
     assertThat(code(answer)).isEqualTo("guard_failed");
     assertThat(shell.abreast("define", url, "--token", admin, "--json").result())
         .contains("RETURN 2");
@@ -120,6 +123,21 @@ class ResentPostTest extends WithTenants {
     assertThat(code(first)).isEqualTo("ok");
     assertThat(postKeyed("/v1/commit", commit, "one")).isEqualTo(first);
     assertThat(code(postKeyed("/v1/commit", commit, "no spaces"))).isEqualTo("bad_request");
+  }
+
+  /** A command sends its write to the node that has told it the cluster's id and time. */
+  private void passOnStatus(HttpServer mute) throws Exception {
+    byte[] status =
+        Wire.http(port, "/v1/status", null, "Authorization", "Bearer " + admin)
+            .body()
+            .getBytes(UTF_8);
+    mute.createContext(
+        "/v1/status",
+        exchange -> {
+          exchange.sendResponseHeaders(200, status.length);
+          exchange.getResponseBody().write(status);
+          exchange.close();
+        });
   }
 
   private JsonNode postKeyed(String path, String body, String key) throws Exception {
