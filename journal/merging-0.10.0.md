@@ -11,7 +11,7 @@ Reading it then raised ten doubts, in each of which one side assumed something t
 | Doubt | What we saw | What changed |
 | --- | --- | --- |
 | After a failed `fsync` and a restart, the archive trusts the kernel's cache | We failed one `fsync` of a real `abreast archive`, ran it again, and zeroed the pages that no good flush had covered. `restore` found damage, and lost both later commits | A file names the offset of each write until its flush. A start writes those blocks again. The same run now loses no page |
-| An empty replica gives every commit an author, which needs level 11 | Under a voter of 0.9.3, a commit with a token got `overloaded`, and so did its resend. That is true, but 0.9.3 applied it | The node sends it again without the author, unless a later commit of its connection may have passed it. The same run gets one outcome twice |
+| An empty replica gives every commit an author, which needs level 11 | Under a voter of 0.9.3, a commit with a token got `overloaded`, and so did its resend. That is a true answer, but a new refusal in a rolling upgrade | The node sends it again without the author, unless a later commit of its connection may have passed it. The same run gets one outcome twice |
 | A cluster that is restored to the middle of a block knows the `seq` of commits that were cut off | By reading, it was wider. Any restore from an archive knew the writers of its last span, but no outcomes. So an ordered commit that had applied was told that it never will, and an unordered one applied again | A restore founds its cluster on what a backup would hold, which has no writers |
 | `sandbox --from` doesn't warn of a half-loaded graph, and `--until` can land inside an import | There was no warning. The state itself is right: the cluster was just so, and the import's own record of its progress is part of it | The sandbox warns as `restore --data` does. The manual says what such a moment holds |
 | No account has the blocks that a node sends to archives | By reading: up to four, each as large as a stage | Each counts as a message while it is sent, up to the room that messages always have, so that none is too large for good. `LongRequests` is gone |
@@ -47,7 +47,11 @@ We put one name into ids, values, literals, parameters and a regular expression,
 | `LongValues` | nothing. An entry goes when its cell is overwritten |
 | dozens of buffers that a thread uses again | nothing. They are like freed memory, and the manual says so |
 
+The same run afterwards left 56 copies in the leader and 53 in the replica, where there had been 74 and 61. They were in buffers and cursors that are used again, but for one whose owner we could not trace.
+
 ## The five mistakes that compiled
+
+We took each mend out again to see its test fail.
 
 | Mistake | The test that fails without its mend |
 | --- | --- |
@@ -55,4 +59,4 @@ We put one name into ids, values, literals, parameters and a regular expression,
 | Percentiles by delta lacked the corrected rank | `PercentileTest` |
 | `ApplyHelpers` started threads during a commit | none, since it is [gone](large-commits.md#what-was-taken-out-again) |
 | `Backend` compared `LEVEL_TOO_LOW` by `equals` | `EmptyReplicaTest`. Its leader changes a field of the refusal. We found no real node that does |
-| `Group.noteSameSince` ignored gaps | seed 69 of `RandomScheduleTest` |
+| `Group.noteSameSince` ignored gaps | `LentViewsTest.norDoesOneThatTimeCausesAfterItsAlarmWasPutOff`. Seed 69, which had found it, now passes without the mend |
