@@ -36,7 +36,8 @@ import picocli.CommandLine.Spec;
     description =
         "Stores named queries, writes and policies, all at one revision. With no file, lists them.",
     footer = {
-      "  echo '{\"mine\": {\"query\": \"MATCH (l:Load {carrier: $$auth.carrier}) RETURN l.id\"}}' > names.json",
+      "  echo '{\"loads\": {\"label\": \"Load\", \"visible\": \"this.carrier = $$auth.carrier\"},",
+      "         \"mine\": {\"query\": \"MATCH (l:Load) RETURN l.id\"}}' > names.json",
       "  abreast define names.json",
       "  abreast define --json > names.json",
       "  abreast define --check --upgrade upgrade.json"
