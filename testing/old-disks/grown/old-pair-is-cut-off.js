@@ -16,7 +16,8 @@ run(async () => {
       (await read(others[0], "RETURN COUNT { (:Payment) }, COUNT { (:Refund) }")).rows?.[0],
     40000,
   );
-  if (!counts) throw Error("the majority does not answer");
+  if (!counts)
+    throw Error(`the majority does not answer:\n${others.map((n) => n.tail(12)).join("\n\n")}`);
   log(
     `after 20 payments, the pair acknowledged refunds at revisions [${given}]; the cluster holds ${counts[0]} payments and ${counts[1]} refunds`,
   );

@@ -63,8 +63,7 @@ final class CheckpointDownload extends SnapshotCopier {
             Long.parseLong(fields[2]),
             fields[3],
             SnapshotMeta.parseFrom(Base64.getDecoder().decode(fields[4])),
-            // Version 0.2.0 names no source, so each of its offers counts as new.
-            Long.parseLong(fields[fields.length > 5 ? 5 : 1]));
+            Long.parseLong(fields[5]));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -29,7 +29,7 @@ final class Transport implements AutoCloseable {
   /** TCP's own retries back off for minutes, so a link this silent is dialled afresh. */
   private static final long SILENCE_NANOS = SECONDS.toNanos(2);
 
-  /** How every release begins its refusal of a link that was meant for another voter. */
+  /** How a voter begins its refusal of a link that was meant for another voter. */
   private static final String OTHER_NAME = "it calls itself ";
 
   private final RaftConfig config;
