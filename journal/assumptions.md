@@ -102,7 +102,7 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 
 | Shortcut | It assumes that | Made sure of by |
 | --- | --- | --- |
-| A node's overlay of the definitions | each change of the stored ones makes every group resolve its names again, and the first at level 11 ends it everywhere | both count as a change of every name. `UpgraderTest` checks that, and `scripts/upgrade-consoles.mjs` checks each push. It keeps one set of at most 2 MiB of definitions |
+| A node's overlay of the definitions | a group resolves a name again when its overlay begins or ends | `Definitions.revisionOf` differs then, and a panel also compares its policies. `UpgraderTest` checks that, and `scripts/upgrade-consoles.mjs` checks each push. It keeps one set of at most 2 MiB of definitions |
 | The start's check skips the log after a checkpoint of level 11 | no later entry has a lower level | a graph's level only rises. A node that wrongly passes the check still forbids what is uncovered |
 
 ## Three faults of the unreleased 0.10.0

@@ -22,8 +22,8 @@ the definition then equals the reviewed text again, and the next restart marks i
 "Only below level 11" fails as well, since the marks would vanish between the rise and the commit, and a leader may die in between.
 
 So the graph records whether its names have ever been stored at level 11, in a register of one byte. The file applies until then, and never afterwards. Its own commit sets that register, and
-names the revision of the definitions that it was made from, so of all nodes' attempts one applies. The same revision counts as a change of every name, which moves
-consoles off a mark that only their own node's file had.
+names the revision of the definitions that it was made from, so of all nodes' attempts one applies. An overlaid name counts as changed when the overlay ends, which moves
+consoles off a mark that only their own node's file had. The first build gave every name the commit's revision instead. `ReleasedClusterTest` showed that a retry then lost its guard's `message`.
 
 Any first `define` at level 11 ends the file's effect, so a node with a file commits it before an admin's change. A node with none can't, and the definitions are then forbidden until they are defined again.
 A flag for each name would narrow that, but could not tell a policy that was never added from one that was removed.
@@ -41,7 +41,8 @@ or make a guard need a mark. Two effects can't be ruled out from the text, so th
 ## The check at a node's start
 
 A folder's definitions are usually in its log, and only a replay tells which of them applied, since a refused `define` is logged too. `recover`'s reader locks the folder and makes files in it, so the check has a reader of its own.
-It reads the start of the checkpoint, and searches the log only below level 11. It loads the graph only if that finds a definition which could be affected, and the node has no file.
+It reads the start of the checkpoint, and searches the log only below level 11. It loads the graph only for a node with no file, if that search finds a `define` or the checkpoint has a definition that could be affected. Such a start loads the graph twice.
 
 A pattern with no label is not forbidden, but no longer sees labels that have no policy. That would change answers in silence, so the check also refuses if the graph has such a label.
+It does that only below level 11. At first it did so at any level, and a label that was added months later would have kept a node from restarting.
 If the folder can't be read, the node starts, since it has its own ways with damage and forbids uncovered definitions in any case.

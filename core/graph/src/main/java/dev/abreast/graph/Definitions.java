@@ -72,15 +72,13 @@ public record Definitions(
     return new Definitions(revision, byName, form, policiesRevision, constraints, awaitUpgrade);
   }
 
-  /**
-   * The same, with some names added or replaced on this node alone. What replaces a name depends on
-   * the other names too, so each revision of the definitions counts as a change of every name.
-   */
+  /** The same, with some names added or replaced on this node alone. */
   public Definitions overlaid(Map<String, Definition> replacements) {
-    Map<String, Definition> all = all();
-    all.putAll(replacements);
-    var entries = new TreeMap<String, Entry>();
-    all.forEach((name, definition) -> entries.put(name, new Entry(definition, revision)));
+    var entries = new TreeMap<>(byName);
+    replacements.forEach((name, definition) -> {
+      Entry stored = byName.get(name);
+      entries.put(name, new Entry(definition, stored == null ? revision : stored.revision, true));
+    });
     return new Definitions(revision, entries, awaitUpgrade).constrained(revision, constraints);
   }
 
@@ -89,18 +87,25 @@ public record Definitions(
     return outcome instanceof Failure failure && failure.message().equals(OUTDATED.message());
   }
 
-  /** A definition, and the revision that last changed it. */
-  public record Entry(Definition definition, long revision) {}
+  /** A definition, the revision that last changed it, and whether this node has replaced it. */
+  public record Entry(Definition definition, long revision, boolean isOverlaid) {
+    public Entry(Definition definition, long revision) {
+      this(definition, revision, false);
+    }
+  }
 
   public @Nullable Definition find(String name) {
     Entry entry = byName.get(name);
     return entry == null ? null : entry.definition;
   }
 
-  /** The revision that last changed a name, or 0 if there is no such name. */
+  /**
+   * The revision that last changed a name, or 0 if there is no such name. It is negated while the
+   * name is overlaid, so that it also changes when that ends.
+   */
   public long revisionOf(@Nullable String name) {
     Entry entry = name == null ? null : byName.get(name);
-    return entry == null ? 0 : entry.revision;
+    return entry == null ? 0 : entry.isOverlaid ? -entry.revision : entry.revision;
   }
 
   /** As a file of definitions has them. */

@@ -205,7 +205,8 @@ final class DefineCommand implements Callable<Integer> {
   private int report(String preface, Map<String, List<String>> faults) {
     var text = new StringBuilder(faults.isEmpty() ? "no definition is refused to consoles\n" : "");
     faults.forEach((name, own) ->
-        own.forEach(each -> text.append(name).append(": ").append(each).append("\n\n")));
+        own.forEach(
+            each -> text.append(Table.plain(name)).append(": ").append(each).append("\n\n")));
     format.print(() -> ValueJson.encode(faults), () -> preface + text);
     return faults.isEmpty() ? Exit.OK : Exit.REFUSED;
   }

@@ -153,10 +153,6 @@ public final class DefinitionHistory {
             changed.put(name, definition);
           }
         });
-    if (old.awaitUpgrade() && store.level.marksDefinitions()) {
-      // Each node's overlay ends here, and may have replaced any of the names.
-      byName.replaceAll((_, entry) -> new Definitions.Entry(entry.definition(), revision));
-    }
     Definitions next = old.next(revision, byName, store.level);
     byte[] json = DefinitionJson.encode(next.all());
     if (json.length > Limits.DEFINITION_BYTES) {

@@ -13,6 +13,7 @@ import dev.abreast.replication.storage.Checkpoints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,8 @@ public final class FolderDefinitions {
    * False if the folder's definitions can't both {@linkplain Definitions#awaitUpgrade await an
    * upgrade} and pass a test. It loads no graph, and after the upgrade it reads no log either.
    */
-  public static boolean mayAwaitUpgrade(Path data, Predicate<Definitions> test) throws IOException {
+  public static boolean mayAwaitUpgrade(Path data, BiPredicate<Definitions, FeatureLevel> test)
+      throws IOException {
     if (!isDataFolder(data)) {
       return false;
     }
@@ -78,7 +80,7 @@ public final class FolderDefinitions {
     try (Checkpoint checkpoint = folder.newestCheckpoint()) {
       CheckpointStart start = startOf(checkpoint);
       Predicate<FeatureLevel> isOld = level -> !level.marksDefinitions();
-      return (start.definitions().awaitUpgrade() && test.test(start.definitions()))
+      return (start.definitions().awaitUpgrade() && test.test(start.definitions(), start.level()))
           || (isOld.test(start.level()) && folder.definesAfter(checkpoint, isOld));
     }
   }

@@ -3,6 +3,7 @@ package dev.abreast.server.upgrade;
 import dev.abreast.cypher.Coverage;
 import dev.abreast.cypher.Policies;
 import dev.abreast.graph.Definitions;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
@@ -24,10 +25,9 @@ import java.util.stream.Stream;
 public final class Losses {
   private Losses() {}
 
-  /** False if there are none, whatever the graph holds. */
-  public static boolean arePossible(Definitions stored) {
-    return stored.awaitUpgrade()
-        && (!named(stored).isEmpty() || stored.all().values().stream().anyMatch(Losses::isOpen));
+  /** False if there are none at this level, whatever the graph holds. */
+  public static boolean arePossible(Definitions stored, FeatureLevel level) {
+    return stored.awaitUpgrade() && !(named(stored).isEmpty() && open(stored, level).isEmpty());
   }
 
   private static SortedMap<String, String> named(Definitions stored) {
@@ -39,7 +39,7 @@ public final class Losses {
   /** By name, the cause of each loss. */
   public static SortedMap<String, String> in(Graph graph) {
     Definitions stored = graph.storedDefinitions();
-    if (!arePossible(stored)) {
+    if (!arePossible(stored, graph.level())) {
       return new TreeMap<>();
     }
     Snapshot data = graph.pinNewest();
@@ -52,27 +52,29 @@ public final class Losses {
             data.types().filter(type -> data.estimates().edges(type) > 0),
             stored.policies().types());
     SortedMap<String, String> losses = named(stored);
-    Map<String, Definition> open = stored.all();
-    open.values().removeIf(definition -> !isOpen(definition));
     Policies policies = Fitness.soundPolicies(stored.all().values());
-    open.forEach((name, definition) -> {
-      Reach reach = Reach.of(definition);
-      var gaps =
-          new Coverage.Gaps(
-              reach.hasAnyLabel() ? labels : new TreeSet<>(),
-              reach.hasAnyType() ? types : new TreeSet<>(),
-              false,
-              false);
-      if (!gaps.isEmpty()) {
-        losses.putIfAbsent(name, "it may come to anything, and " + gaps.message());
-      }
-      Fitness.faults(definition, policies).forEach(fault -> losses.putIfAbsent(name, fault));
-    });
+    open(stored, graph.level())
+        .forEach((name, definition) -> {
+          Reach reach = Reach.of(definition);
+          var gaps =
+              new Coverage.Gaps(
+                  reach.hasAnyLabel() ? labels : new TreeSet<>(),
+                  reach.hasAnyType() ? types : new TreeSet<>(),
+                  false,
+                  false);
+          if (!gaps.isEmpty()) {
+            losses.putIfAbsent(name, "it may come to anything, and " + gaps.message());
+          }
+          Fitness.faults(definition, policies).forEach(fault -> losses.putIfAbsent(name, fault));
+        });
     return losses;
   }
 
-  private static boolean isOpen(Definition definition) {
-    return definition.allowsConsoles() && !definition.seesAll() && Reach.of(definition).isOpen();
+  /** Once the level has risen these lose nothing more, and a new label must keep no node down. */
+  private static Map<String, Definition> open(Definitions stored, FeatureLevel level) {
+    Map<String, Definition> open = level.marksDefinitions() ? new TreeMap<>() : stored.all();
+    open.values().removeIf(it -> !it.allowsConsoles() || it.seesAll() || !Reach.of(it).isOpen());
+    return open;
   }
 
   private static SortedSet<String> lacking(Stream<Name> names, Map<String, String> policies) {

@@ -134,7 +134,8 @@ class UpgraderTest {
     upgrader.tend(voter, true);
 
     assertThat(voter.definitions().all()).isEqualTo(OLD);
-    assertThat(voter.definitions().revisionOf("depots")).isGreaterThan(before.revisionOf("depots"));
+    assertThat(voter.definitions().revisionOf("depots")).isNotEqualTo(before.revisionOf("depots"));
+    assertThat(voter.definitions().revisionOf("mine")).isEqualTo(before.revisionOf("mine"));
   }
 
   @Test
@@ -169,6 +170,9 @@ class UpgraderTest {
 
     voter.apply(1, Commit.of(new Change.Put(new VertexId("Depot", 1L), Update.NONE)));
     assertThat(Losses.in(voter).get("all")).contains("`Depot`");
+
+    voter.raiseLevel(FeatureLevel.ELEVEN);
+    assertThat(Losses.in(voter)).isEmpty();
   }
 
   private Upgrader upgraderOf(UpgradeFile file) {
