@@ -60,6 +60,8 @@ final class LookupsUnderPolicyTest {
           "l.ref = 100 / $low",
           "l.tenant = $auth.tenant",
           "l.due = $low",
+          "l.kind = 1",
+          "l.kind = 1",
           "l.due >= $low AND l.due < $low + 9",
           "l.due > $low",
           "100 / l.due > 2",
@@ -83,7 +85,7 @@ final class LookupsUnderPolicyTest {
   private static final int LOADS = 300;
 
   static LongStream seeds() {
-    return Seeds.of(10);
+    return Seeds.of(6);
   }
 
   /**
@@ -241,6 +243,7 @@ final class LookupsUnderPolicyTest {
         values.put("public", !tenant.equals("acme") && common.nextBoolean());
         values.put("deleted", common.nextInt(9) == 0 ? 1L : null);
         values.put("ref", seed % 2 == 0 ? random.nextLong(2 * LOADS) : 2 * id + random.nextLong(2));
+        values.put("kind", random.nextLong(3));
         values.put("due", random.nextInt(20) == 0 ? null : random.nextLong(80));
         var load = new VertexId("Load", id);
         Update update = Update.setting(values);

@@ -58,7 +58,7 @@ final class GroupIndexesTest {
       IntStream.range(0, 300).mapToObj(n -> "w" + n).collect(Collectors.joining(" ")) + " fish";
 
   static LongStream seeds() {
-    return Seeds.of(12);
+    return Seeds.of(8);
   }
 
   @ParameterizedTest

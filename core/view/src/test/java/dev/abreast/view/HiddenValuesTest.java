@@ -27,9 +27,9 @@ final class HiddenValuesTest {
       """
       CREATE (u:User {id: 'ann'}), (d:Depot {id: 1, price: 1}), (e:Depot {id: 2, price: 2})
       WITH u, d, e UNWIND range(1, 40) AS i
-      CREATE (u)-[:OWNS]->(:Load {id: -i, owner: 'ann', price: i})-[:AT {price: i}]->(d),
+      CREATE (u)-[:OWNS]->(:Load {id: -i, firm: 1, owner: 'ann', price: i})-[:AT {price: i}]->(d),
         (:Depot {id: -i, price: i})-[:AT {price: i}]->(d),
-        (e)<-[:AT {price: 617}]-(:Load {id: i, owner: 'bob', name: 'Lot 617', price: 617})-[:AT {price: 617}]->(d)
+        (e)<-[:AT {price: 617}]-(:Load {id: i, firm: 1, owner: 'bob', name: 'Lot 617', price: 617})-[:AT {price: 617}]->(d)
       """;
 
   private static final List<String> WAYS =
@@ -81,7 +81,12 @@ final class HiddenValuesTest {
       "CASE WHEN v.price > $guess THEN all(i IN range(1, v.price) WHERE i > 0) END";
 
   @ParameterizedTest
-  @ValueSource(strings = {"this.owner = $auth.sub", "(this)<-[:OWNS]-(:User {id: $auth.sub})"})
+  @ValueSource(
+      strings = {
+        "this.owner = $auth.sub",
+        "this.firm = 1 AND this.owner CONTAINS $auth.sub",
+        "(this)<-[:OWNS]-(:User {id: $auth.sub})"
+      })
   void noWorkDependsOnAHiddenPrice(String visible) {
     Policies policies =
         new Policies(
