@@ -40,6 +40,18 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
         .reduce(FeatureLevel.TWO, FeatureLevel::max);
   }
 
+  /** Whether any definition has a field that releases before 0.10.0 can't read. */
+  boolean hasMarkOrWritable() {
+    return given.values().stream()
+        .filter(Objects::nonNull)
+        .anyMatch(DefinitionChange::hasMarkOrWritable);
+  }
+
+  private static boolean hasMarkOrWritable(Definition definition) {
+    return definition.seesAll()
+        || (definition instanceof Definition.Policy policy && policy.writable() != null);
+  }
+
   /** Throws unless the file fits these definitions. */
   void check(Definitions old) {
     Map<String, Definition> all = new TreeMap<>(mode == Mode.REPLACE ? Map.of() : old.all());
@@ -57,8 +69,7 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
       return FeatureLevel.ELEVEN;
     }
     return switch (definition) {
-      case Definition _ when definition.seesAll() -> FeatureLevel.ELEVEN;
-      case Definition.Policy policy when policy.writable() != null -> FeatureLevel.ELEVEN;
+      case Definition _ when hasMarkOrWritable(definition) -> FeatureLevel.ELEVEN;
       case Definition typed when !typed.types().isEmpty() -> FeatureLevel.EIGHT;
       case Definition.Write write when !write.messages().isEmpty() -> FeatureLevel.EIGHT;
       case Definition.Write write when !write.seeingAll().isEmpty() -> FeatureLevel.SEVEN;
