@@ -11,6 +11,7 @@ import dev.abreast.model.BrokenInvariant;
 import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Job;
 import dev.abreast.model.JobStep;
 import dev.abreast.model.VertexId;
@@ -130,13 +131,18 @@ public final class JobKeeper {
   }
 
   private String describe(String label) {
-    List<String> names =
+    String name =
         newest.all().stream()
             .filter(job -> job.reservedLabels().contains(label))
-            .map(Job::name)
-            .limit(1)
-            .toList();
-    return "the label %s is reserved by the unfinished job %s. Let that job finish, or give it up with: %s"
-        .formatted(label, names.getFirst(), Job.commandToAbandon(names));
+            .findFirst()
+            .orElseThrow()
+            .name();
+    // Only the commands of releases before jobs write under that label.
+    String finish =
+        label.equals(HalfLoaded.MARK.label())
+            ? "Finish that job with release 0.10.0 or later"
+            : "Let that job finish";
+    return "the label %s is reserved by the unfinished job %s. %s, or give it up with: %s"
+        .formatted(label, name, finish, Job.commandToAbandon(List.of(name)));
   }
 }
