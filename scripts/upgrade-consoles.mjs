@@ -20,7 +20,7 @@ const CARRIERS = ["bolt", "dash"];
 const folder = mkdtempSync(join(tmpdir(), "abreast-upgrade-"));
 const [secret, upgradeFile] = [join(folder, "secret"), join(folder, "upgrade.json")];
 
-/** The proposal gives Load and User policies, marks `parked`, `park` and `depots`, and restates `crews`. */
+/** The proposal gives Load a policy, marks `parked`, `park` and `depots`, and restates `crews`. */
 const DEFINITIONS = {
   mine: { query: "MATCH (l:Load {carrier: $auth.carrier}) RETURN l.id ORDER BY l.id" },
   add: { console: true, do: [{ cypher: "CREATE (:Load {id: $id, carrier: $auth.carrier})" }] },
@@ -98,6 +98,12 @@ class Node {
       signal: AbortSignal.timeout(TIMEOUT_MS),
     });
     return response.json();
+  }
+
+  /** Sends an admin's commit or definitions, which must apply. @param {string} path @param {unknown} body */
+  async change(path, body) {
+    const answer = await this.ask(path, admin, body);
+    assert(answer.revision, JSON.stringify(answer));
   }
 
   status() {
@@ -227,7 +233,7 @@ async function upgrade(nodes, consoles) {
   await Promise.all([checkRefusal(replica), writeFile(nodes[0])]);
   await checkRefusal(nodes[2]);
   const changed = { depots: { query: "MATCH (d:Depot) RETURN d.id, d.code" } };
-  assert((await nodes[0].ask("/v1/definitions", admin, changed)).revision);
+  await nodes[0].change("/v1/definitions", changed);
   const stored = await nodes[0].ask("/v1/definitions", admin);
 
   // The leader goes last, so the others first run under the old release's.
@@ -274,10 +280,11 @@ async function checkOutcome(nodes, consoles) {
   console.log("Restarting with the file, after a change that it would undo");
   const change = {
     ...{ Load: null, mine: null, add: null, patch: null, parked: DEFINITIONS.parked },
+    users: { label: "User", visible: true },
     owning: { type: "OWNS", visible: true },
     bays: { label: "Bay", visible: false },
   };
-  assert((await nodes[0].ask("/v1/definitions", admin, change)).revision);
+  await nodes[0].change("/v1/definitions", change);
   const later = await nodes[0].ask("/v1/definitions", admin);
   await Promise.all(nodes.map((node) => node.stop("SIGKILL")));
   await Promise.all(nodes.map((node) => node.start(newLauncher)));
@@ -291,8 +298,8 @@ async function checkOutcome(nodes, consoles) {
 const nodes = [0, 1, 2, 3].map((index) => new Node(index));
 await Promise.all(nodes.map((node) => node.start(oldLauncher)));
 const users = CARRIERS.map((carrier) => ({ put: ["User", carrier] }));
-assert((await nodes[0].ask("/v1/commit", admin, { do: users })).revision);
-assert((await nodes[0].ask("/v1/definitions", admin, DEFINITIONS)).revision);
+await nodes[0].change("/v1/commit", { do: users });
+await nodes[0].change("/v1/definitions", DEFINITIONS);
 const urls = nodes.map((node) => node.url);
 const consoles = nodes.flatMap((_, i) =>
   CARRIERS.map((_, carrier) => new Console(carrier, [...urls.slice(i), ...urls.slice(0, i)])),
