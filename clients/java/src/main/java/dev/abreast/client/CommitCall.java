@@ -3,11 +3,11 @@ package dev.abreast.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.model.ClusterIds;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.RetryKey;
-import dev.abreast.protocol.ClusterIds;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;

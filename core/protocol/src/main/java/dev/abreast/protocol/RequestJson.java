@@ -2,6 +2,7 @@ package dev.abreast.protocol;
 
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
+import dev.abreast.model.ClusterIds;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Freshness;

@@ -2,13 +2,13 @@ package dev.abreast.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.model.ClusterIds;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
-import dev.abreast.protocol.ClusterIds;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Ports;
 import dev.abreast.replication.storage.DataFolder;

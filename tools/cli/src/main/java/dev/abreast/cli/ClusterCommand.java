@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.cli.LocalCluster.Layout;
-import dev.abreast.protocol.ClusterIds;
+import dev.abreast.model.ClusterIds;
 import dev.abreast.replication.storage.DataFolder;
 import java.io.IOException;
 import java.nio.file.Files;

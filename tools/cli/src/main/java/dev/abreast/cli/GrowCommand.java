@@ -2,7 +2,7 @@ package dev.abreast.cli;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.abreast.protocol.ClusterIds;
+import dev.abreast.model.ClusterIds;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.storage.GrownMark;

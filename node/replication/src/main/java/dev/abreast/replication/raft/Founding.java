@@ -2,7 +2,7 @@ package dev.abreast.replication.raft;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import dev.abreast.protocol.ClusterIds;
+import dev.abreast.model.ClusterIds;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.BlockLog;
 import dev.abreast.replication.storage.Checkpoints;

@@ -3,7 +3,7 @@ package dev.abreast.replication.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import dev.abreast.protocol.ClusterIds;
+import dev.abreast.model.ClusterIds;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.DamagedFileException;

@@ -1,12 +1,12 @@
 package dev.abreast.server.port;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.ClusterIds;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.JobStep;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.RetryKey;
-import dev.abreast.protocol.ClusterIds;
 import dev.abreast.protocol.JobJson;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.server.access.Grant;

@@ -1,8 +1,8 @@
 package dev.abreast.server.port;
 
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.ClusterIds;
 import dev.abreast.model.ErrorCode;
-import dev.abreast.protocol.ClusterIds;
 import dev.abreast.protocol.Protocol;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;

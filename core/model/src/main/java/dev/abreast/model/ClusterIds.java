@@ -1,4 +1,4 @@
-package dev.abreast.protocol;
+package dev.abreast.model;
 
 import java.util.List;
 import java.util.regex.Matcher;
