@@ -28,6 +28,7 @@ Testing an element when it is first touched would have been wrong, since earlier
 | Is a write that sees all tested? | No. Otherwise one handover would need a wider `writable`, which every other write would get too |
 | Are constant changes tested? | Yes. A console chooses when to call them, and "no console changes a hidden value" should have no exception |
 | Are an edge's ends tested? | Only the ends of an edge that is linked, and only against losing a condition that they passed. Our first version tested no ends, so relinking a document gave it to another tenant. Requiring `writable` of both ends would refuse parking a load at a read-only depot. Testing the ends of deleted edges would refuse leaving a group |
+| May an edge vouch for itself? | Only if one of its ends is new, [as for a first owner](bugs/edge-granted-its-own-right.md) |
 | How is an older policy told from a new one? | It has no `writable`. A new one stores `"writable": "visible"` and not a copy of the condition, or an edit to a listing's `visible` would leave the old condition in force for writes |
 | Which form does `define` store? | It offers the new form, and the old only if the log refuses that and the node is at the level of an older release. Without the second test, a new cluster that rose between the two attempts would get a policy that checks nothing |
 

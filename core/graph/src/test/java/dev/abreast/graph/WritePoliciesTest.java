@@ -29,6 +29,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class WritePoliciesTest {
   private static final String OWN = "this.owner = $auth.sub";
 
+  /** Anyone may join a team as a guest, and its admins may give any role. */
+  private static final String JOINS =
+      """
+      (this.role = 'guest' AND startNode(this).id = $auth.sub)
+        OR EXISTS { (:User {id: $auth.sub})-[:IN {role: 'admin'}]->(t) WHERE t = endNode(this) }
+      """;
+
   private static final Policies POLICIES =
       Policies.among(
           List.of(
@@ -40,6 +47,13 @@ final class WritePoliciesTest {
               new Definition.Policy(false, "Depot", "(this)<-[:SEES]-(:User {id: $auth.sub})")
                   .restated(),
               new Definition.Policy(false, "Zone", "true", "EXISTS { (:Key {code: this.code}) }"),
+              new Definition.Policy(false, "Team", "true").restated(),
+              new Definition.Policy(true, "IN", "true", JOINS),
+              new Definition.Policy(
+                  true,
+                  "PINS",
+                  "true",
+                  "EXISTS { (:User {id: $auth.sub})-[this {n: 1}]->(:Post) }"),
               new Definition.Policy(true, "SEES", "true").restated(),
               new Definition.Policy(true, "LIKES", "true", "startNode(this).id = $auth.sub")));
 
@@ -54,7 +68,8 @@ final class WritePoliciesTest {
         """
         CREATE (ann:User {id: 'ann'})-[:SEES]->(:Depot {id: 1}), (:Old {id: 1, owner: 'ann'}),
           (:Load {id: 1, owner: 'ann'}), (:Load {id: 2, owner: 'bo'}), (:Thing:Load {id: 3, owner: 'ann'}),
-          (:User {id: 'bo'})-[:LIKES]->(p:Post {id: 1, owner: 'ann'})<-[:LIKES]-(ann), (:Post {id: 2, owner: 'bo'})
+          (:User {id: 'bo'})-[:LIKES]->(p:Post {id: 1, owner: 'ann'})<-[:LIKES]-(ann), (:Post {id: 2, owner: 'bo'}),
+          (ann)-[:IN {role: 'admin'}]->(:Team {id: 1}), (ann)-[:IN {role: 'guest'}]->(:Team {id: 2}), (:Team {id: 3})
         """);
   }
 
@@ -88,6 +103,16 @@ final class WritePoliciesTest {
           MATCH (:User {id: 'bo'})-[e:LIKES]->() SET e.n = 1 @ LIKES
           MATCH (:User {id: 'bo'})-[e:LIKES]->() DELETE e @ LIKES
           MATCH (p:Post {id: 1}) DETACH DELETE p @ LIKES
+          MATCH (u:User {id: 'bo'}), (t:Team {id: 1}) CREATE (u)-[:IN {role: 'admin'}]->(t) @
+          MATCH (u:User {id: 'ann'}), (t:Team {id: 3}) CREATE (u)-[:IN {role: 'guest'}]->(t) @
+          MATCH (u:User {id: 'ann'}), (t:Team {id: 3}) CREATE (u)-[:IN {role: 'admin'}]->(t) @ IN
+          MATCH (u:User {id: 'ann'}), (t:Team {id: 3}) UNWIND [1, 2] AS i CREATE (u)-[:IN {role: 'admin'}]->(t) @ IN
+          MATCH (u:User {id: 'ann'}) CREATE (u)-[:IN {role: 'admin'}]->(:Team {id: 4}) @
+          MATCH ()-[e:IN]->(:Team) SET e.n = 1 @
+          MATCH ()-[e:IN]->(:Team {id: 2}) SET e.role = 'admin' @ IN
+          MATCH (u)-[e:IN]->(t:Team {id: 2}) DELETE e CREATE (u)-[:IN {role: 'admin'}]->(t) @ IN
+          MATCH (u:User {id: 'ann'}), (p:Post {id: 2}) CREATE (u)-[:PINS {n: 1}]->(p) @
+          MATCH (u:User {id: 'bo'}), (p:Post {id: 2}) CREATE (u)-[:PINS {n: 1}]->(p) @ PINS
           """)
   void aStatementIsRefusedByThePolicyThatItBreaks(String statement, String broken) {
     long revision = store.leader.graph.revision();

@@ -72,6 +72,11 @@ final class Reader implements GraphReader {
     boolean includeIndex;
   }
 
+  /** An edge that a condition is asked about, with properties that the data don't give it. */
+  private record Proposal(Edge edge, Map<String, Object> properties) {}
+
+  private @Nullable Proposal proposal;
+
   Reader(Data data, Budget budget, Edition edition) {
     this.data = data;
     this.budget = budget;
@@ -81,6 +86,21 @@ final class Reader implements GraphReader {
   void endStatement() {
     deleted.clear();
     lives.clear();
+  }
+
+  /** Has this very object read as if it had these properties, until the next is proposed. */
+  void propose(Edge edge, Map<String, Object> properties) {
+    proposal = new Proposal(edge, properties);
+  }
+
+  /** No listing has such an edge. */
+  boolean isProposed(Edge edge) {
+    return proposedFor(edge) != null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A pattern that finds the same edge reads the data.
+  private @Nullable Map<String, Object> proposedFor(Entity entity) {
+    return proposal != null && proposal.edge == entity ? proposal.properties : null;
   }
 
   /** Notes that the statement has created an edge, which is not the one that had its id before. */
@@ -353,10 +373,15 @@ final class Reader implements GraphReader {
   @Nullable Object outline(Entity entity, String name) {
     budget.charge(1);
     requireAlive(entity);
-    return data.outline(entity, name);
+    Map<String, Object> proposed = proposedFor(entity);
+    return proposed != null ? proposed.get(name) : data.outline(entity, name);
   }
 
   private @Nullable Object weighed(Entity entity, String name) {
+    Map<String, Object> proposed = proposedFor(entity);
+    if (proposed != null) {
+      return budget.weigh(proposed.get(name));
+    }
     // No element takes less than a byte.
     long mostElements = Math.min(budget.ticksLeft(), budget.bytesLeft() / HeapBytes.OBJECT);
     Object value = data.shortProperty(entity, name, mostElements);
@@ -380,6 +405,10 @@ final class Reader implements GraphReader {
 
   @Override
   public Map<String, Object> properties(Entity entity) {
+    Map<String, Object> proposed = proposedFor(entity);
+    if (proposed != null) {
+      return budget.weigh(proposed);
+    }
     requireAlive(entity);
     requireAffordable(entity, null);
     Map<String, Object> properties = data.properties(entity);

@@ -41,7 +41,9 @@ import org.jspecify.annotations.Nullable;
  * query does, so the commit depends on what they read, and pays for it.
  *
  * <p>Where a condition follows edges, a new edge can give a vertex to another owner. So each end of
- * an edge that the commit links must still pass such a condition, if it did before.
+ * an edge that the commit links must still pass such a condition, if it did before. An edge can
+ * also grant the very right that its own condition asks for. So one between two vertices that were
+ * there before must pass in the earlier graph too, with the properties that the commit gives it.
  */
 final class WriteCheck {
   private static final int CACHED_CHARS = 1 << 19;
@@ -52,12 +54,14 @@ final class WriteCheck {
    * The compiled conditions, without those that are {@code true}.
    *
    * @param withPatterns the labels whose conditions follow edges
+   * @param typesWithPatterns the same for edge types
    * @param declared each label that has a policy
    */
   private record Rules(
       Map<String, Program> labels,
       Map<String, Program> types,
       Set<String> withPatterns,
+      Set<String> typesWithPatterns,
       Set<String> declared,
       List<Program> indexed) {}
 
@@ -75,6 +79,11 @@ final class WriteCheck {
   /** The ends of the linked edges, and the labels whose conditions each fails afterwards. */
   private final Map<VertexId, List<String>> failedByEnd = new LinkedHashMap<>();
 
+  /** The linked edges whose conditions follow edges, as the commit leaves them. */
+  private final List<Linked> linked = new ArrayList<>();
+
+  private record Linked(Edge edge, Map<String, Object> properties) {}
+
   WriteCheck(Member statement, Budget budget) {
     this.budget = budget;
     claims = statement.params();
@@ -91,15 +100,19 @@ final class WriteCheck {
           Stream.concat(labels.values().stream(), types.values().stream())
               .filter(each -> !each.indexes.isEmpty() || !each.rivalIndexes.isEmpty())
               .toList();
-      Set<String> withPatterns =
-          labels.entrySet().stream()
-              .filter(each -> hasPattern(each.getValue()))
-              .map(Map.Entry::getKey)
-              .collect(Collectors.toUnmodifiableSet());
-      rules = new Rules(labels, types, withPatterns, conditions.labels().keySet(), indexed);
+      Set<String> declared = conditions.labels().keySet();
+      rules =
+          new Rules(labels, types, withPatterns(labels), withPatterns(types), declared, indexed);
       recent.put(parameter, rules, parameter.length());
     }
     return rules;
+  }
+
+  private static Set<String> withPatterns(Map<String, Program> conditions) {
+    return conditions.entrySet().stream()
+        .filter(each -> hasPattern(each.getValue()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private static boolean hasPattern(Program condition) {
@@ -209,12 +222,33 @@ final class WriteCheck {
                 : transaction.data.find(from, id.type(), to, id.key());
         if (edge != null) {
           test(edge);
+          noteLinked(edge);
           noteEnd(edge.from());
           noteEnd(edge.to());
         }
       }
       if (isBefore) {
         failedByEnd.forEach(this::requireFailedBefore);
+        linked.forEach(this::requireAllowedBefore);
+      }
+    }
+
+    private void noteLinked(Edge edge) {
+      if (!isBefore && rules.typesWithPatterns.contains(edge.type())) {
+        budget.take(HeapBytes.TRACKED);
+        linked.add(new Linked(edge, reader.properties(edge)));
+      }
+    }
+
+    /** An edge at a new vertex may vouch for itself, as that to the vertex's first owner must. */
+    private void requireAllowedBefore(Linked later) {
+      EdgeId id = later.edge.id();
+      Vertex from = find(id.from(), reader);
+      Vertex to = find(id.to(), reader);
+      if (from != null && to != null) {
+        var proposed = new Edge(later.edge.handle(), from, id.type(), to, id.key());
+        reader.propose(proposed, later.properties);
+        test(proposed);
       }
     }
 
