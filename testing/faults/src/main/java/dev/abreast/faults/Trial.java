@@ -37,7 +37,7 @@ final class Trial {
   /** Keeps the record in {@code folder/record}. */
   Trial(Path folder) throws IOException {
     Path record = folder.resolve("record");
-    recorder = new FolderRecorder(record);
+    recorder = new FolderRecorder(record, System::nanoTime);
     verdict = new FutureTask<>(() -> check(record, recorder::isGrowing));
     Thread.ofPlatform().name("checker").daemon().start(verdict);
   }

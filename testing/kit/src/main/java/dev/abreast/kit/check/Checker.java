@@ -56,6 +56,7 @@ public final class Checker implements Consumer<Event> {
   private final Predicate<Failure> excused;
   private final MemoryChecker memory;
   private final StalenessChecker staleness;
+  private final RunningClock running = new RunningClock();
   private final Delays pauses = new Delays("longest pause of any writer");
   private final Delays ages = new Delays("longest that any console was out of date");
   private final Map<Integer, ClientState> clients = new HashMap<>();
@@ -93,7 +94,10 @@ public final class Checker implements Consumer<Event> {
     if (settled) {
       return;
     }
-    staleness.onTime(event.millis(), acknowledgedRevision);
+    if (event.kind() == Event.Kind.PAUSED) {
+      running.onPause(event.millis(), Long.parseLong(event.text()));
+    }
+    staleness.onTime(running.at(event.millis()), acknowledgedRevision);
     ClientState client = client(event.client());
     var seen = new Seen(event, position++, client.node, newestRevision, acknowledgedRevision);
     switch (event.kind()) {
@@ -116,6 +120,7 @@ public final class Checker implements Consumer<Event> {
       case NODE_FAILED -> verdict.check(Promise.NODES_RECOVER, false, seen, () -> "");
       case COMMIT_FAILED -> verdict.check(Promise.RESTARTS_FAIL_NO_COMMIT, false, seen, () -> "");
       case MEMORY -> memory.onSample(seen);
+      case PAUSED -> {} // The clock has taken it.
       case SETTLED -> onSettled(seen);
     }
   }
@@ -126,6 +131,9 @@ public final class Checker implements Consumer<Event> {
     replay.comparisons.judge();
     pauses.print(out);
     ages.print(out);
+    if (running.pausedMillis() > 0) {
+      out.printf("the recording process was paused for %,d ms%n", running.pausedMillis());
+    }
     verdict.print(out);
     return verdict;
   }
@@ -246,10 +254,11 @@ public final class Checker implements Consumer<Event> {
 
   private void onGroupNews(ClientState client, Response response, Seen seen) {
     Attempt attempt = client.attempts.get(response.id());
+    long millis = running.at(seen.millis());
     if (attempt != null) {
       switch (response) {
-        case Response.Subscribed _ -> attempt.excuses.onSubscribed(seen.millis());
-        case Response.Lagging _ -> attempt.excuses.onLagging(seen.millis());
+        case Response.Subscribed _ -> attempt.excuses.onSubscribed(millis);
+        case Response.Lagging _ -> attempt.excuses.onLagging(millis);
         case Response.Refused refused when refused.isModify() -> attempt.group.onModifyRefused();
         case Response.Refused _, Response.Unsubscribed _ -> {
           attempt.excuses.onEnded();
@@ -257,10 +266,10 @@ public final class Checker implements Consumer<Event> {
         }
         case Response.Push push -> {
           attempt.group.onPush(push, seen);
-          attempt.excuses.onPush(seen.millis());
+          attempt.excuses.onPush(millis);
           newestRevision = Math.max(newestRevision, push.revision());
           if (!client.stalls && push.first() > 0) {
-            ages.add(seen.millis() - staleness.acknowledgedAtMillis(push.first()));
+            ages.add(millis - staleness.acknowledgedAtMillis(push.first()));
           }
         }
         default -> {}
@@ -269,7 +278,7 @@ public final class Checker implements Consumer<Event> {
     for (Attempt each : client.attempts.values()) {
       GroupChecker.State held = each.group.state();
       if (held != null && !client.stalls) {
-        staleness.check(held, each.excuses, seen.millis() - client.backlogMillis, seen);
+        staleness.check(held, each.excuses, running.at(seen.millis() - client.backlogMillis), seen);
       }
     }
   }

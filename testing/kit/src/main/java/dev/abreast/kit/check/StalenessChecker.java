@@ -6,7 +6,10 @@ import dev.abreast.model.Member;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.LongStream;
 
-/** Checks that a group which is well behind is told so, or hears nothing at all. */
+/**
+ * Checks that a group which is well behind is told so, or hears nothing at all. Its times are those
+ * of the {@link RunningClock}.
+ */
 final class StalenessChecker {
   /** The promise is a second. The rest allows for the way to the recorder on a busy machine. */
   private static final long CHANGE_DUE_MILLIS = 3000;
@@ -53,7 +56,7 @@ final class StalenessChecker {
 
   private final Replay replay;
 
-  /** The highest acknowledged revision at each tick of the record's clock. */
+  /** The highest acknowledged revision at each tick. */
   private final LongArrayList acknowledgedByTick = new LongArrayList();
 
   StalenessChecker(Replay replay) {

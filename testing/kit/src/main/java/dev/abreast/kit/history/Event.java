@@ -35,7 +35,9 @@ public record Event(Kind kind, int client, long millis, byte[] body) {
     /** The body is a {@link MemorySample}. */
     MEMORY,
     /** The client has hung up for good, so it is owed nothing more. */
-    LEFT
+    LEFT,
+    /** The recording process has not run at all for the body's millis, which end at this event. */
+    PAUSED
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.abreast.kit.check;
 
 import static dev.abreast.protocol.Protocol.NONE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.client.CommitBuilder;
@@ -105,6 +106,37 @@ class OldDataTest {
         .receive(
             CONSOLE, new Response.Delta(1, base + 1, base, 100, NONE, NONE, NONE, null, Map.of()));
     at(alive).assertAliveIsAllowed(isAllowed);
+  }
+
+  /** A change comes at 3000 ms. The alive may have waited for the client's thread too. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a pause of the recorder does not age a change, true,  3500, 5500, 7900, 0",
+    "but the time around it does,                   false, 3500, 5500, 8200, 0",
+    "a pause before the change excuses nothing,     false, 500,  2500, 6200, 0",
+    "a backlog before a pause counts beside it,     true,  6200, 8200, 8200, 2300",
+    "one within a pause does not count twice,       false, 6200, 8200, 8200, 2000",
+  })
+  void aPause(String story, boolean isAllowed, long from, long to, long alive, long backlog) {
+    if (from < 3000) {
+      at(from).pauseUntil(to);
+    }
+    at(3000).add(LEFT, 1);
+    if (from >= 3000) {
+      at(from).pauseUntil(to);
+    }
+    at(alive).note(Event.Kind.BACKLOG, CONSOLE, backlog);
+    assertAliveIsAllowed(isAllowed);
+  }
+
+  private void pauseUntil(long endMillis) {
+    long length = endMillis - millis;
+    millis = endMillis;
+    note(Event.Kind.PAUSED, Event.NOBODY, length);
+  }
+
+  private void note(Event.Kind kind, int client, long number) {
+    checker.accept(new Event(kind, client, millis, Long.toString(number).getBytes(UTF_8)));
   }
 
   /** Lets time pass, with a commit that the console doesn't see every 100 ms. */
