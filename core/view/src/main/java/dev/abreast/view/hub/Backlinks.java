@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
@@ -25,6 +26,8 @@ public final class Backlinks {
   /** The question that was last asked under each hash. The collector may take any. */
   private final AtomicReferenceArray<@Nullable WeakReference<Question>> recent =
       new AtomicReferenceArray<>(SLOTS);
+
+  private final AtomicInteger stepNumbers = new AtomicInteger();
 
   /** Takes the first edge of each way. */
   public interface Lister {
@@ -96,9 +99,18 @@ public final class Backlinks {
   Backlinks() {}
 
   /**
+   * A number for a step to keep. Questions are hashed by it, since with an identity hash each JVM
+   * would evict other questions, and a seeded schedule would not replay.
+   */
+  public int nextStepNumber() {
+    return stepNumbers.incrementAndGet();
+  }
+
+  /**
    * The ways into a hub, or null if the caller has to search the graph.
    *
    * @param last the step that comes to the hub, which with the first step names the ways
+   * @param lastNumber what {@link #nextStepNumber} gave that step
    * @param price what the list costs
    * @param probes what the caller's own search would cost
    * @param lists makes the list, and returns false if that has too many edges
@@ -106,12 +118,13 @@ public final class Backlinks {
   public @Nullable Listed of(
       Snapshot graph,
       Object last,
+      int lastNumber,
       Object first,
       int hub,
       long price,
       long probes,
       Predicate<Lister> lists) {
-    int slot = HashCommon.mix(31 * last.hashCode() + hub) & (SLOTS - 1);
+    int slot = HashCommon.mix(31 * HashCommon.murmurHash3(lastNumber) + hub) & (SLOTS - 1);
     var question = new Question(graph, last, first, hub);
     WeakReference<Question> kept = recent.get(slot);
     Question known = kept == null ? null : kept.get();

@@ -198,14 +198,17 @@ final class Origins {
    * @param price that of the list, in probes
    */
   private boolean takeShared(long degree, long price, long probes) {
+    if (degree > Backlinks.MOST_EDGES) {
+      return false;
+    }
+    Backlinks backlinks = run.state.setting.hubs().backlinks;
+    LookupStep last = chain.links[link].step();
+    if (last.backlinksNumber == 0) {
+      last.backlinksNumber = backlinks.nextStepNumber();
+    }
     Backlinks.Listed listed =
-        degree > Backlinks.MOST_EDGES
-            ? null
-            : run.state
-                .setting
-                .hubs()
-                .backlinks
-                .of(graph, chain.links[link].step(), chain.head, vertex, price, probes, this::list);
+        backlinks.of(
+            graph, last, last.backlinksNumber, chain.head, vertex, price, probes, this::list);
     if (listed == null) {
       return false;
     }
