@@ -16,7 +16,7 @@ Three maps were walked in an order that followed those hashes, which enums have 
 | `Interest.relays` | which relay is followed first |
 | `PlannedShapes.running` | which plans are reviewed first |
 
-`Backlinks` still picks a slot by an identity hash, and keeps it weakly. That has not shown in a trace, but it could, so CI does not compare traces. [The manual](../docs/testing.md#fresh-seeds) says how to.
+`Backlinks` [then still](steadying-ci.md) picked a slot by an identity hash, and keeps its lists weakly. That has not shown in a trace, but it could, so CI does not compare traces. [The manual](../docs/testing.md#fresh-seeds) says how to.
 
 **The failure.** We ran seed 69 on 0.10.0 under 1,500 other schedules. One failed, with CI's stack trace. CI's own message was cut off, so we can't be sure that it was the same breach.
 A delta from revision 46 to 49 had the right rows, but said `"first":48` where the group had changed at 47 and changed back at 48.

@@ -4,6 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
@@ -24,20 +28,55 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 class ReplicaFilesTest {
   private static final int HEAP_BYTES = 32 << 20;
 
   @TempDir Path path;
 
+  private final Worker logWriter = new Worker("log");
+
+  /** Has a permit for each flush that the timer has handed to the log's writer. */
+  private final Semaphore flushes = new Semaphore(0);
+
+  private final Semaphore failedCheckpoints = new Semaphore(0);
+  private final Logger logger = (Logger) LoggerFactory.getLogger(ReplicaFiles.class);
+  private final AppenderBase<ILoggingEvent> warnings =
+      new AppenderBase<>() {
+        @Override
+        protected void append(ILoggingEvent event) {
+          if (event.getThreadName().equals("replica-checkpoint")) {
+            failedCheckpoints.release();
+          }
+        }
+      };
+
+  @BeforeEach
+  void hearWarnings() {
+    logger.setLevel(Level.WARN);
+    warnings.start();
+    logger.addAppender(warnings);
+  }
+
+  @AfterEach
+  void stop() {
+    logger.detachAppender(warnings);
+    logger.setLevel(null);
+    logWriter.close();
+  }
+
   @Test
   void onlyAShareOfTheHeapWaitsForADiskThatHangsAndNothingIsLost() throws IOException {
-    Worker logWriter = new Worker("log");
     var diskAnswers = new CompletableFuture<Void>();
     Update text = Update.setting(Map.of("text", "x".repeat(500_000)));
     byte[] commit = CommitCodec.encode(Commit.of(new Change.Put(new VertexId("A", 1), text)));
@@ -45,8 +84,7 @@ class ReplicaFilesTest {
     try (DataFolder folder = DataFolder.open(path);
         Graph voter = new Graph()) {
       folder.adopt("cluster");
-      try (var files =
-              new ReplicaFiles(folder, GraphOptions.DEFAULT, HEAP_BYTES, logWriter, _ -> {});
+      try (var files = openObserved(folder, HEAP_BYTES, _ -> {});
           Graph graph = files.load(_ -> {})) {
         logWriter.execute(diskAnswers::join);
         for (int i = 0; i < 40; i++) {
@@ -100,14 +138,15 @@ class ReplicaFilesTest {
   void blocksThatTheDiskRefusedAreWrittenLaterThoughNoMoreCome() throws Exception {
     try (DataFolder folder = DataFolder.open(path);
         Graph voter = new Graph();
-        var files = open(folder);
+        var files = openObserved(folder, HEAP_BYTES, _ -> {});
         Graph _ = files.load(_ -> {})) {
       Path obstacle = Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
       for (int i = 0; i < 3; i++) {
         files.record(voter.apply(0, List.of(CommitCodec.encode(Commit.of()))).block(), 0);
         files.endBatch();
-        Thread.sleep(500);
+        logWriter.await(() -> {});
       }
+      awaitFurtherFlushes(2);
       Files.delete(obstacle);
 
       awaitAllIn(folder, voter);
@@ -119,14 +158,14 @@ class ReplicaFilesTest {
   void soAreThoseThatItRefusesWhenNoFlushIsDue() throws Exception {
     try (DataFolder folder = DataFolder.open(path);
         Graph voter = new Graph();
-        var files = open(folder);
+        var files = openObserved(folder, HEAP_BYTES, _ -> {});
         Graph _ = files.load(_ -> {})) {
       Path obstacle = Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
-      Thread.sleep(1500);
+      awaitFlushes(1); // The one that follows a load.
       var fillsABatch = Map.<String, Object>of("text", "x".repeat(300_000));
       var create = new Change.Cypher(new Member("CREATE (:A {id: 1, text: $text})", fillsABatch));
       files.record(voter.apply(0, List.of(CommitCodec.encode(Commit.of(create)))).block(), 0);
-      Thread.sleep(500);
+      logWriter.await(() -> {});
       Files.delete(obstacle);
 
       awaitAllIn(folder, voter);
@@ -139,8 +178,7 @@ class ReplicaFilesTest {
     var applyThread = new LinkedBlockingQueue<Runnable>();
     try (DataFolder folder = DataFolder.open(path);
         Graph voter = new Graph();
-        var files =
-            new ReplicaFiles(folder, GraphOptions.DEFAULT, 0, new Worker("log"), applyThread::add);
+        var files = openObserved(folder, 0, applyThread::add);
         Graph graph = files.load(_ -> {})) {
       folder.adopt("cluster");
       Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
@@ -152,7 +190,7 @@ class ReplicaFilesTest {
         files.endBatch();
       }
       applyThread.take().run();
-      Thread.sleep(500); // That checkpoint fails too.
+      failedCheckpoints.acquire();
       Files.createDirectory(path.resolve("checkpoints"));
 
       while (true) {
@@ -175,14 +213,15 @@ class ReplicaFilesTest {
   void aFailedFlushIsTriedAgainWithNoFurtherCommit() throws Exception {
     try (DataFolder folder = DataFolder.open(path);
         Graph voter = new Graph();
-        var files = open(folder);
+        var files = openObserved(folder, HEAP_BYTES, _ -> {});
         Graph graph = files.load(_ -> {})) {
       Path obstacle = Files.createDirectory(path.resolve("reached.draft"));
       Block block = voter.apply(0, List.of(CommitCodec.encode(Commit.of()))).block();
       graph.replay(block);
       files.record(block, 0);
       files.endBatch();
-      Thread.sleep(2_500);
+      logWriter.await(() -> {});
+      awaitFurtherFlushes(2);
       assertThat(path.resolve("reached")).doesNotExist();
 
       Files.delete(obstacle);
@@ -194,7 +233,31 @@ class ReplicaFilesTest {
   }
 
   private static ReplicaFiles open(DataFolder folder) throws IOException {
-    return new ReplicaFiles(folder, GraphOptions.DEFAULT, HEAP_BYTES, new Worker("log"), _ -> {});
+    return new ReplicaFiles(
+        folder, GraphOptions.DEFAULT, HEAP_BYTES, new Worker("log"), _ -> {}, ReplicaFiles.SOON);
+  }
+
+  /** Opens files whose writes and flushes the test can wait for. */
+  private ReplicaFiles openObserved(DataFolder folder, long heapBytes, Executor applyThread)
+      throws IOException {
+    Executor timer =
+        flush ->
+            ReplicaFiles.SOON.execute(() -> {
+              flush.run();
+              flushes.release();
+            });
+    return new ReplicaFiles(folder, GraphOptions.DEFAULT, heapBytes, logWriter, applyThread, timer);
+  }
+
+  private void awaitFlushes(int count) throws InterruptedException, IOException {
+    flushes.acquire(count);
+    logWriter.await(() -> {});
+  }
+
+  /** With no further block, only a failed flush can bring on a second. */
+  private void awaitFurtherFlushes(int count) throws InterruptedException, IOException {
+    flushes.drainPermits();
+    awaitFlushes(count);
   }
 
   private static void awaitAllIn(DataFolder folder, Graph voter) throws Exception {
@@ -226,8 +289,7 @@ class ReplicaFilesTest {
     try (DataFolder folder = DataFolder.open(path);
         Graph voter = new Graph()) {
       folder.adopt("cluster");
-      try (var files =
-              new ReplicaFiles(folder, GraphOptions.DEFAULT, 0, new Worker("log"), _ -> {});
+      try (var files = openObserved(folder, 0, _ -> {});
           Graph graph = files.load(_ -> {})) {
         Path obstacle = Files.createDirectory(path.resolve("blocks/%018d.blocks".formatted(1)));
         Files.delete(path.resolve("checkpoints"));

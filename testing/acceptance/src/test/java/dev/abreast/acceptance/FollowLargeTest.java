@@ -240,12 +240,18 @@ class FollowLargeTest extends WithDatabase {
         """);
     Program follower = follow("--timeout=180").awaitOutput("Following");
     String sender = "SELECT active_pid FROM pg_replication_slots";
+    Shell.await(() -> database.value(sender) != null);
     String first = database.value(sender);
     signal("STOP", node);
     try {
       database.execute(
           "TRUNCATE docs; INSERT INTO docs SELECT generate_series(1, 6000), repeat('x', 1000)");
-      Thread.sleep(11_000);
+      String hasOutlastedTheTimeout =
+          "SELECT count(*) FROM pg_stat_replication WHERE pid = %s AND reply_time > '%s'"
+              .formatted(first, database.value("SELECT now() + interval '11 s'"));
+      Shell.await(() ->
+          database.value(hasOutlastedTheTimeout).equals("1")
+              || !first.equals(database.value(sender)));
       assertThat(database.value(sender)).isEqualTo(first);
     } finally {
       signal("CONT", node);

@@ -232,22 +232,34 @@ class FollowLocksTest extends WithDatabase {
         Statement migration = three.createStatement()) {
       first.execute("BEGIN; LOCK one");
       second.execute("BEGIN; LOCK two");
-      migration.execute("BEGIN; LOCK all_trips");
-      Program follower = start.call();
-      String hasJustBegunToWait =
+      migration.execute("BEGIN; LOCK all_trips; SELECT pg_advisory_lock(7)");
+      // The sessions watch within the server, from before the follower's wait, so none can miss it.
+      // The advisory lock is only a flag. A wait for it would shorten the follower's own waits.
+      String followerWaits =
           """
-          SELECT FROM pg_locks WHERE relation = 'one'::regclass
-            AND clock_timestamp() - waitstart BETWEEN '10 ms' AND '150 ms'\
+          EXISTS (SELECT FROM pg_locks WHERE relation = 'one'::regclass
+            AND clock_timestamp() - waitstart > '10 ms')\
           """;
-      Shell.await(() -> second.executeQuery(hasJustBegunToWait).next());
+      String migrationHasBegun =
+          "NOT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND (classid, objid) = (0, 7))";
+      migration.setQueryTimeout(Math.toIntExact(Shell.TIMEOUT_SECONDS));
+      first.setQueryTimeout(Math.toIntExact(Shell.TIMEOUT_SECONDS));
       Future<?> outcome =
-          thread.submit(
-              () -> migration.execute("LOCK ONLY trips; INSERT INTO trips VALUES (1); COMMIT"));
-      first.execute("SELECT pg_sleep(0.7); COMMIT");
+          thread.submit(() ->
+              migration.execute(
+                  until(followerWaits)
+                      + "SELECT pg_advisory_unlock(7); LOCK ONLY trips; INSERT INTO trips VALUES (1); COMMIT"));
+      Program follower = start.call();
+      first.execute(until(migrationHasBegun) + "SELECT pg_sleep(0.7); COMMIT");
       second.execute("SELECT pg_sleep(0.8); COMMIT");
       outcome.get();
       awaitRows(follower.awaitOutput("Following"), "MATCH (t:trips) RETURN t.id", "[[1]]");
     }
+  }
+
+  private static String until(String condition) {
+    return "DO $$ BEGIN WHILE NOT (%s) LOOP PERFORM pg_sleep(0.01); END LOOP; END $$;"
+        .formatted(condition);
   }
 
   /** The killed follower's session waits on for its table, and keeps the draft locked. */

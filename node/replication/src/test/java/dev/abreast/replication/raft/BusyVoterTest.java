@@ -41,8 +41,8 @@ class BusyVoterTest extends PlayedVotersTestBase {
     long next = node.stats().term() + 1;
     node.resign();
     await(() -> node.leader() == null);
-    // Nobody has taken over by then, so it falls silent and abstains.
-    Thread.sleep(1_000);
+    // Nobody takes over, so it falls silent and abstains.
+    await(() -> node.isSilentIn(next - 1));
     others.forEach(played -> played.obeys = _ -> false);
     LogPosition end = new LogPosition(next - 1, node.stats().lastIndex());
     first.term = next;
