@@ -29,3 +29,11 @@ Most of these sleeps could only end too early, and the test then passed without 
 - `FollowLargeTest` waits until PostgreSQL has had a reply that was sent 11 s after the work began. Its sleep of 13 s stays: that test shows that nothing happens when a timeout of 10 s passes, and the follower gives no sign to wait for.
 
 `Backlinks` hashed a step by its identity. The step's place in its plan would make all plans of one form evict each other's questions, so steps are numbered as they first ask. Its lists are still held weakly, so CI still compares no traces.
+
+## The longest unit tests
+
+The tests of `core/view` run in nine JVMs, one class at a time, so a long class decides when they end. On a crowded machine `TenantsTest` took 1,229 s, and 895 of them in one method.
+
+A profile put three quarters of that method in the range with which it fills a commit's budget. The range ends at a float, so that it is paid for and then refused. But whole floats had since come to be accepted, and each probe walked up to 500,000 elements twice. It also paid twice for each, which halved the measure's resolution. The end now has a fraction, and a test asserts the refusal. That method has a class of its own, and `LeewayTest` is split in two.
+
+We expected the naive evaluator to be the waste elsewhere. It is 43% to 77% of the tests of paths, but only 18% to 30% of the samples that we took of `LeewayTest`, `AgreementTest` and `CalendarTest`, where the rest is the product. Listing each vertex's edges once and copying chains without streams took 30 seeds of `MeetingTest` from 13.7 and 14.4 s of CPU to 13.2 and 12.8. That is too little to make the evaluator less plain, so we dropped it.

@@ -1,37 +1,23 @@
 package dev.abreast.view;
 
+import static dev.abreast.view.TenantWorld.LATER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.cypher.Policies;
-import dev.abreast.graph.Graph;
-import dev.abreast.graph.Verdicts;
-import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
-import dev.abreast.model.Committed;
-import dev.abreast.model.EdgeId;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
-import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
-import dev.abreast.model.Outcome;
 import dev.abreast.model.Rows;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveEvaluator;
-import dev.abreast.oracle.NaiveStore;
 import dev.abreast.oracle.Seeds;
-import dev.abreast.view.operator.Tuning;
-import dev.abreast.view.terms.ViewLimits;
-import dev.abreast.view.watch.Interest;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.InstanceOfAssertFactories;
@@ -47,12 +33,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * more seeds.
  */
 final class TenantsTest {
-  private static final int LOADS = 40;
-  private static final long LATER = 1_000_000_000;
-
-  /** So tight that a long list of the caller's, or of the other tenant's, passes them. */
-  private static final ViewLimits LIMITS = new ViewLimits(1000, 100_000, 1 << 24);
-
   private static final Policies OWN_LOADS =
       new Policies(Map.of("Load", "this.carrier = $auth.sub"), Map.of()).whereMixed(Set.of());
 
@@ -62,7 +42,7 @@ final class TenantsTest {
   }
 
   /** The queries that have no condition on the tenant, and those that have one, under policies. */
-  private static List<Member> served(long seed) {
+  static List<Member> served(long seed) {
     return Stream.of(
             TenantQueries.underPolicies(seed),
             TenantQueries.underFailingPolicies(seed),
@@ -91,7 +71,7 @@ final class TenantsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void withNoPolicyAQueryThatReadsClaimsAnswersAsTheOracleDoes(long seed) {
-    try (World world = new World(seed, false)) {
+    try (TenantWorld world = new TenantWorld(seed, false)) {
       for (Member query : withClaims(seed)) {
         var _ = world.read(query);
         var _ = world.watch(query);
@@ -105,8 +85,8 @@ final class TenantsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void readsTakeTheSameWorkAndGiveTheSameAnswers(long seed) {
-    try (World one = new World(seed, false);
-        World other = new World(seed, true)) {
+    try (TenantWorld one = new TenantWorld(seed, false);
+        TenantWorld other = new TenantWorld(seed, true)) {
       for (Member query : served(seed)) {
         // The first use of a regular expression in the process pays for compiling it.
         var _ = one.read(new Member("RETURN 'x' =~ '.*x'"));
@@ -118,8 +98,8 @@ final class TenantsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void viewsGiveTheRightAnswersWhateverTheOtherTenantWrites(long seed) {
-    try (World one = new World(seed, false);
-        World other = new World(seed, true)) {
+    try (TenantWorld one = new TenantWorld(seed, false);
+        TenantWorld other = new TenantWorld(seed, true)) {
       for (Member query : served(seed)) {
         same(query, one, other, world -> world.watch(query));
       }
@@ -128,23 +108,9 @@ final class TenantsTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void guardsAndStatementsTakeTheSameStepsAndGiveTheSameAnswers(long seed) {
-    try (World one = new World(seed, false);
-        World other = new World(seed, true)) {
-      for (Member query : served(seed)) {
-        if (!query.query().contains(" ANY ")) {
-          same(query, one, other, world -> world.commit(Commit.of(new Change.Cypher(query))));
-          same(query, one, other, world -> world.stepsLeftAfter(query));
-        }
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @MethodSource("seeds")
   void aGuardThatWantsNoRowHasOneVerdictInBothGraphsAndAtAnyLength(long seed) {
-    try (World one = new World(seed, false);
-        World other = new World(seed, true)) {
+    try (TenantWorld one = new TenantWorld(seed, false);
+        TenantWorld other = new TenantWorld(seed, true)) {
       for (Member query : served(seed)) {
         if (query.query().contains(" CHEAPEST ")) {
           continue;
@@ -198,13 +164,14 @@ final class TenantsTest {
         confined(
             text + " RETURN l.id",
             Map.of("auth.sub", "bolt", "least", 50L, "free", "free", "depot", "acme"));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
-      for (World world : List.of(one, other)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
+      for (TenantWorld world : List.of(one, other)) {
         world.write(
             List.of(
-                World.put("Search", 1L, Map.of("price", "free", "late", true, "carrier", "bolt")),
-                World.link("User", "bolt", "KEEPS", "Search", 1L, Map.of())));
+                TenantWorld.put(
+                    "Search", 1L, Map.of("price", "free", "late", true, "carrier", "bolt")),
+                TenantWorld.link("User", "bolt", "KEEPS", "Search", 1L, Map.of())));
         world.addManyHiddenLoads();
       }
       same(query, one, other, world -> world.read(query));
@@ -227,8 +194,8 @@ final class TenantsTest {
         confined(
             "MATCH (l:Load {id: $id}) " + clauses + " RETURN l.id",
             Map.of("auth.sub", "bolt", "id", "acme-1"));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       same(query, one, other, world -> world.read(query));
       same(query, one, other, world -> world.watch(query));
       same(query, one, other, world -> world.stepsLeftAfter(query));
@@ -255,8 +222,8 @@ final class TenantsTest {
             .whereMixed(Set.of("Vip", "User"))
             .applyTo(
                 new Member(match + " RETURN count(*)", Map.of("least", 50L)), Policies.Use.NAMED);
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       var vip =
           new Change.Put(new VertexId("User", "bolt"), Update.NONE.addingLabels(List.of("Vip")));
       List.of(one, other).forEach(world -> world.write(List.of(vip)));
@@ -272,8 +239,8 @@ final class TenantsTest {
                 + " MATCH (u)-[:MAY_SEE]->()<-[:AT]-(l) WHERE any(t IN l.tags WHERE t > $least)"
                 + " RETURN l.id",
             Map.of("auth.sub", "bolt", "least", 1L));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       same(query, one, other, world -> world.read(query));
       same(query, one, other, world -> world.stepsLeftAfter(query));
     }
@@ -286,8 +253,8 @@ final class TenantsTest {
             "MATCH (l:Load {fragile: $auth.fragile})<-[:OWNS]-(c:Carrier {name: $auth.sub})"
                 + " WHERE l.price >= $least RETURN c.id",
             Map.of("auth.sub", "bolt", "auth.fragile", true, "least", 50L));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       same(query, one, other, world -> world.stepsLeftAfter(query));
     }
   }
@@ -302,8 +269,8 @@ final class TenantsTest {
                 + " WHERE (l)<-[:OWNS]-(:Carrier {id: $auth.sub}) AND %s RETURN count(*)"
                     .formatted(filter),
             Map.of("auth.sub", "bolt"));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       same(query, one, other, world -> world.commit(Commit.of(new Change.Cypher(query))));
       same(query, one, other, world -> world.stepsLeftAfter(query));
     }
@@ -323,9 +290,9 @@ final class TenantsTest {
     String clauses =
         "MATCH (saved:Part {id: 'bolt-39'}) MATCH (:Yard {id: 1})<-[:IN]-(l:Load) WHERE OWN AND ";
     String policy = "EXISTS { (%s)<-[:OWNS]-(c) WHERE c.name CONTAINS $auth.sub }";
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
-      var saved = World.put("Part", "bolt-39", Map.of("late", true));
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
+      var saved = TenantWorld.put("Part", "bolt-39", Map.of("late", true));
       List.of(one, other).forEach(world -> world.write(List.of(saved)));
       for (Member query : under(policy, clauses + filter)) {
         same(query, one, other, world -> world.read(query));
@@ -349,12 +316,12 @@ final class TenantsTest {
             + " WHERE EXISTS { (y)<-[:IN]-(l:Load) WHERE OWN AND l.eta < now }"
       })
   void aHiddenTimeSetsNoAlarm(String clauses) {
-    try (World world = new World(0, false)) {
+    try (TenantWorld world = new TenantWorld(0, false)) {
       Map<String, Object> eta = Map.of("eta", LATER);
       world.write(
           List.of(
-              World.put("Load", "acme-1", eta),
-              World.link("Load", "acme-1", "IN", "Yard", 1L, eta)));
+              TenantWorld.put("Load", "acme-1", eta),
+              TenantWorld.link("Load", "acme-1", "IN", "Yard", 1L, eta)));
       for (Member query : under("(%s)<-[:OWNS]-(:Carrier {id: $auth.sub})", clauses)) {
         assertThat(world.nextAlarm(query)).as(query.query()).isEqualTo(Long.MAX_VALUE);
       }
@@ -377,13 +344,13 @@ final class TenantsTest {
       })
   void aPolicysOwnClockSetsAnAlarmOnlyForWhatItsOtherPartsAllow(String visible) {
     String policy = visible.replaceAll("OWN\\b", "(%s)<-[:OWNS]-(:Carrier {id: \\$auth.sub})");
-    try (World world = new World(0, false)) {
+    try (TenantWorld world = new TenantWorld(0, false)) {
       for (String tenant : List.of("acme", "bolt")) {
         Map<String, Object> eta = Map.of("eta", tenant.equals("acme") ? LATER : 2 * LATER);
         world.write(
             List.of(
-                World.put("Load", tenant + "-1", eta),
-                World.link("Carrier", tenant, "OWNS", "Load", tenant + "-1", eta)));
+                TenantWorld.put("Load", tenant + "-1", eta),
+                TenantWorld.link("Carrier", tenant, "OWNS", "Load", tenant + "-1", eta)));
       }
       for (String match :
           List.of(
@@ -437,8 +404,8 @@ final class TenantsTest {
                 + " MATCH (:Depot {id: 'acme'})<-[:AT]-(l) WHERE %s RETURN count(*)"
                     .formatted(condition),
             Map.of("auth.sub", "bolt", "auth.carriers", List.of("bolt")));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       same(query, one, other, world -> world.read(query));
       same(query, one, other, world -> world.stepsLeftAfter(query));
     }
@@ -459,9 +426,9 @@ final class TenantsTest {
         confined(
             clauses + " RETURN l.id",
             Map.of("auth.sub", "bolt", "auth.rival", "acme", "free", "free"));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
-      List.of(one, other).forEach(World::addManyHiddenLoads);
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
+      List.of(one, other).forEach(TenantWorld::addManyHiddenLoads);
       same(query, one, other, world -> world.stepsLeftAfter(query));
     }
   }
@@ -472,9 +439,9 @@ final class TenantsTest {
         new Member(
             "MATCH (l:Load {price: $free}) WHERE l.carrier <> $auth.rival RETURN l.id",
             Map.of("auth.rival", "acme", "free", "free"));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
-      List.of(one, other).forEach(World::addManyHiddenLoads);
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
+      List.of(one, other).forEach(TenantWorld::addManyHiddenLoads);
       assertThat(other.stepsLeftAfter(query)).isNotEqualTo(one.stepsLeftAfter(query));
     }
   }
@@ -485,8 +452,8 @@ final class TenantsTest {
         confined(
             "MATCH (u:Carrier {id: $auth.sub}), (l:Load {sealed: u.active, carrier: u.name}) RETURN l.id",
             Map.of("auth.sub", "bolt"));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       same(query, one, other, world -> world.stepsLeftAfter(query));
     }
   }
@@ -501,8 +468,8 @@ final class TenantsTest {
                 + " WHERE (l.price >= saved.n AND l.%s = $auth.sub) OR $auth.sub = 'root' RETURN count(*)"
                     .formatted(owner),
             Map.of("auth.sub", "bolt"));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       same(query, one, other, world -> world.read(query));
       same(query, one, other, world -> world.stepsLeftAfter(query));
     }
@@ -516,8 +483,8 @@ final class TenantsTest {
                 + " (l)<-[:OWNS]-(c:Carrier {active: true})<-[:WORKS_FOR]-(u)"
                 + " WHERE l.price >= $least RETURN count(size(l.tags))",
             Map.of("auth.sub", "bolt", "least", 50L));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       same(query, one, other, world -> world.stepsLeftAfter(query));
       same(query, one, other, world -> world.read(query));
     }
@@ -529,8 +496,8 @@ final class TenantsTest {
     String tags = " RETURN size([n IN nodes(p) | n.tags]) + $least";
     String owned = "(l)<-[:OWNS]-(:Carrier {id: $auth.sub})";
     String watched = "(:User {id: $auth.sub})-[:WATCHES]->(l)";
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       for (String text :
           List.of(
               path
@@ -557,10 +524,10 @@ final class TenantsTest {
   @ParameterizedTest
   @ValueSource(strings = {"max(l.price)", "head(collect(l.price))", "collect(l.price)[0..3]"})
   void aTotalWalksNoIndexOfOtherTenantsValues(String total) {
-    try (World world = new World(0, false)) {
+    try (TenantWorld world = new TenantWorld(0, false)) {
       world.write(
           LongStream.range(0, 1500)
-              .mapToObj(id -> World.put("Load", id, Map.of("price", id)))
+              .mapToObj(id -> TenantWorld.put("Load", id, Map.of("price", id)))
               .toList());
       String text = "MATCH (l:Load) WHERE l.carrier CONTAINS %s RETURN " + total;
       var query = new Member(text.formatted("$auth.sub"), Map.of("auth.sub", "bolt"));
@@ -577,8 +544,8 @@ final class TenantsTest {
             "MATCH (l:Load) WHERE l.price >= $least AND toLower(l.carrier) CONTAINS $auth.sub"
                 + " AND size(CASE WHEN l.price > 0 THEN l.tags + l.tags + l.tags END) >= 0 RETURN l.id",
             Map.of("auth.sub", "bolt", "least", 0L));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       assertThat(one.explain(query)).doesNotContain("range of price");
       same(query, one, other, world -> world.read(query));
     }
@@ -593,8 +560,8 @@ final class TenantsTest {
                       .formatted(flag)
                   + " OR $auth.sub = 'root' RETURN l.id",
               Map.of("auth.sub", "bolt", "auth.carriers", List.of("bolt")));
-      try (World one = new World(0, false);
-          World other = new World(0, true)) {
+      try (TenantWorld one = new TenantWorld(0, false);
+          TenantWorld other = new TenantWorld(0, true)) {
         same(query, one, other, world -> world.watch(query));
         same(query, one, other, world -> world.commit(Commit.of(new Change.Cypher(query))));
       }
@@ -603,7 +570,7 @@ final class TenantsTest {
 
   @Test
   void aRankingWhosePermissionComesLaterFollowsItAndFailsAsWritten() {
-    try (World world = new World(0, false)) {
+    try (TenantWorld world = new TenantWorld(0, false)) {
       for (String filter : List.of("l.price > 5", "l.late", "1 / (l.price - l.price) > 0")) {
         for (String user : List.of("{admin: true})", ") WHERE u.admin", ") WHERE u.admin = true")) {
           for (String label : List.of("Load", "Nothing")) {
@@ -615,7 +582,7 @@ final class TenantsTest {
                     Map.of("auth.sub", "bolt"));
             var watched = new Watched(world.planner, world.planner.key(query), world.graph);
             for (Object admin : List.of(false, true, "yes", true, false)) {
-              world.write(List.of(World.put("User", "bolt", Map.of("admin", admin))));
+              world.write(List.of(TenantWorld.put("User", "bolt", Map.of("admin", admin))));
               var _ = world.checked(query, watched.catchUp());
             }
           }
@@ -631,8 +598,8 @@ final class TenantsTest {
             "MATCH (l:Load) MATCH (:User {id: $auth.sub, admin: true})"
                 + " RETURN size(l.tags + l.tags) + $n ORDER BY l.note LIMIT 3",
             Map.of("auth.sub", "bolt", "n", 1L));
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       same(query, one, other, world -> world.read(query));
       same(query, one, other, world -> world.watch(query));
     }
@@ -645,7 +612,7 @@ final class TenantsTest {
             "MATCH (l:Load {id: 'bolt-1'})"
                 + " WHERE any(n IN $auth.shares WHERE n > $least AND l.price / n >= 0) RETURN 1",
             Map.of("auth.shares", List.of(0L, 2L), "least", 0L));
-    try (World world = new World(0, false)) {
+    try (TenantWorld world = new TenantWorld(0, false)) {
       assertThat(NaiveEvaluator.evaluate(query, world.naive.newest()))
           .isInstanceOfSatisfying(Rows.class, found -> assertThat(found.rows()).hasSize(1));
     }
@@ -664,8 +631,8 @@ final class TenantsTest {
             + " (l)<-[:OWNS]-(c:Carrier) WHERE c.id = g.scope.carrier })"
       })
   void anElementThatALoopSkipsNeitherFailsNorOpensOtherRows(String form) {
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       for (String id : List.of("bolt-1", "acme-0", "acme-1")) {
         var query =
             withGrants(
@@ -690,7 +657,7 @@ final class TenantsTest {
     String query =
         "MATCH (l:Load {id: $id}) WHERE any(g IN $auth.grants"
             + " WHERE g.kind + l.carrier = $kind AND g.scope.carrier = l.carrier) RETURN l.id";
-    try (World world = new World(0, false)) {
+    try (TenantWorld world = new TenantWorld(0, false)) {
       for (String kind : List.of("load", "region")) {
         Member member = withGrants(query, "bolt-1", kind + "bolt");
         assertThat(NaiveEvaluator.evaluate(member, world.naive.newest()))
@@ -708,8 +675,8 @@ final class TenantsTest {
                 + " WHERE g.kind = $kind AND g.scope.carrier = l.carrier) RETURN l.id",
             "acme-0",
             "region");
-    try (World one = new World(0, false);
-        World other = new World(0, true)) {
+    try (TenantWorld one = new TenantWorld(0, false);
+        TenantWorld other = new TenantWorld(0, true)) {
       same(grants, one, other, world -> world.read(grants));
       same(grants, one, other, world -> world.stepsLeftAfter(grants));
     }
@@ -726,7 +693,8 @@ final class TenantsTest {
         Map.of("auth.sub", "bolt", "auth.grants", grants, "id", id, "kind", kind, "least", -1L));
   }
 
-  private static void same(Member query, World one, World other, Function<World, Object> answer) {
+  static void same(
+      Member query, TenantWorld one, TenantWorld other, Function<TenantWorld, Object> answer) {
     assertThat(answer.apply(other))
         .as(() ->
             query.query()
@@ -735,224 +703,5 @@ final class TenantsTest {
                 + "\n"
                 + other.explain(query).replaceAll("(?m)^\\$.*\n", ""))
         .isEqualTo(answer.apply(one));
-  }
-
-  private static final class World implements AutoCloseable {
-    private final Graph graph = new Graph();
-    private final NaiveStore naive = new NaiveStore();
-    private final Planner planner;
-    private final boolean isOdd;
-
-    /** Both worlds draw the same from it. */
-    private final Random common;
-
-    private final Random hidden;
-    private long now = 1000;
-
-    /** In an odd world, the other tenant's values are large or of the wrong type too. */
-    World(long seed, boolean isOdd) {
-      this.isOdd = isOdd;
-      common = new Random(seed);
-      hidden = new Random(2 * seed + (isOdd ? 1 : 0) + 1000);
-      planner =
-          new Planner(LIMITS, seed % 2 == 0 ? Tuning.DEFAULT : Tuning.small(seed), new Interest());
-      List<Change> changes = new ArrayList<>(List.of(put("Yard", 1L, Map.of())));
-      changes.add(put("Group", 1L, Map.of("member", "bolt")));
-      for (String tenant : List.of("bolt", "acme")) {
-        boolean isOwn = tenant.equals("bolt");
-        changes.add(put("User", tenant, Map.of("carrier", tenant)));
-        changes.add(
-            put("Carrier", tenant, Map.of("name", tenant, "active", isOwn, "region", "bolt")));
-        changes.add(link("Carrier", tenant, "IN", "Group", 1L, Map.of()));
-        changes.add(
-            link("User", "bolt", "WORKS_FOR", "Carrier", tenant, Map.of("level", isOwn ? 3L : 1L)));
-        changes.add(put("Depot", tenant, Map.of("owner", tenant)));
-        changes.add(link("Carrier", tenant, "RUNS", "Depot", tenant, Map.of()));
-        changes.add(link("User", tenant, "MAY_SEE", "Depot", tenant, Map.of()));
-        for (int i = 0; i < LOADS; i++) {
-          String id = tenant + "-" + i;
-          changes.addAll(load(tenant, i));
-          changes.add(put("Part", id, Map.of("n", (long) i)));
-          changes.add(link("Load", id, "HAS", "Part", id, Map.of()));
-          changes.add(link("Load", id, "AT", "Depot", tenant, Map.of()));
-          changes.add(link("Carrier", tenant, "OWNS", "Load", id, Map.of()));
-          changes.add(link("Load", id, "FOR", "Carrier", tenant, Map.of()));
-          changes.add(link("User", "bolt", "WATCHES", "Load", id, Map.of()));
-        }
-        changes.add(
-            link(
-                "User",
-                "bolt",
-                "KNOWS",
-                "Depot",
-                tenant,
-                Map.of("active", isOwn, "until", isOwn ? LATER : 0)));
-      }
-      write(changes);
-    }
-
-    /** The answer and the work. */
-    Object read(Member query) {
-      View view = planner.read(planner.key(query), graph.pinNewest());
-      Watched.buildIndexes(view, graph);
-      Object answer =
-          attempt(() -> {
-            view.begin(null, graph.pinNewest(), now, Map.of());
-            while (!view.proceed(1000)) {}
-            return checked(query, view.result());
-          });
-      return List.of(answer, view.work());
-    }
-
-    /** When the clock alone would have the query's view advanced. */
-    long nextAlarm(Member query) {
-      var watched = new Watched(planner, planner.key(query), graph);
-      watched.buildIndexes();
-      var _ = watched.catchUp();
-      return watched.view.nextThresholdMillis();
-    }
-
-    /** Why a guard that wants no row refuses a commit, if a view decides it. */
-    Object verdictOfView(Member query) {
-      var guard = new Guard.None(query);
-      var key = planner.key(query);
-      return attempt(() -> {
-        Result result = Watched.read(planner, key, graph.pinNewest());
-        Failure failure = Verdicts.objection(guard, result.toMemberResult());
-        return failure == null ? List.of() : failure.code();
-      });
-    }
-
-    /** The same if the commit runs it. */
-    Object verdict(Member query) {
-      now += 2000;
-      return graph.apply(now, new Commit(List.of(new Guard.None(query)), List.of()))
-              instanceof Failure failure
-          ? failure.code()
-          : List.of();
-    }
-
-    Object watch(Member query) {
-      var watched = new Watched(planner, planner.key(query), graph);
-      watched.buildIndexes();
-      List<Object> answers = new ArrayList<>();
-      for (int i = 0; i < 6; i++) {
-        boolean hasEnded = !answers.isEmpty() && answers.getLast() instanceof String;
-        answers.add(hasEnded ? "ended" : attempt(() -> checked(query, watched.catchUp())));
-        write(load(i % 2 == 0 ? "acme" : "bolt", common.nextInt(8)));
-      }
-      return answers;
-    }
-
-    Object commit(Commit commit) {
-      // Long enough for the log's share to have come back.
-      now += 2000;
-      Outcome outcome = graph.apply(now, commit);
-      return outcome instanceof Committed done ? done.results() : ((Failure) outcome).message();
-    }
-
-    /**
-     * The longest range that a guard may pay for before this one, for the log still to decide it.
-     * That takes no time, since a range is paid for before its float is refused.
-     */
-    List<Object> stepsLeftAfter(Member query) {
-      long low = 0;
-      Object answer = "too long";
-      for (long step = 1 << 18; step > 0; step /= 2) {
-        Member filler =
-            new Member("RETURN range(1, $n) IS NULL OR true", Map.of("n", (double) (low + step)));
-        Object next =
-            commit(new Commit(List.of(new Guard.Some(filler), new Guard.Some(query)), List.of()));
-        if (!next.equals(Verdicts.NEEDED.message())) {
-          low += step;
-          answer = next;
-        }
-      }
-      assertThat(low).as("the longest range that is tried").isLessThan((1 << 19) - 1);
-      return List.of(answer, low);
-    }
-
-    String explain(Member query) {
-      return planner.explain(planner.key(query), graph.pinNewest());
-    }
-
-    /** The odd world has to answer as the other does, and the oracle is slow on its long values. */
-    private Object checked(Member query, Result result) {
-      if (!isOdd) {
-        assertThat(result.toMemberResult())
-            .as(query.query())
-            .isEqualTo(NaiveEvaluator.evaluate(query, naive.newest()));
-      }
-      return result.toMemberResult();
-    }
-
-    private static Object attempt(Supplier<Object> work) {
-      try {
-        return work.get();
-      } catch (AbreastException refused) {
-        return refused.code().name();
-      }
-    }
-
-    /** Enough of them for plans to prefer an index. */
-    void addManyHiddenLoads() {
-      List<Change> changes = new ArrayList<>();
-      for (int i = LOADS; i < 1500; i++) {
-        changes.addAll(load("acme", i));
-      }
-      write(changes);
-    }
-
-    private List<Change> load(String tenant, int number) {
-      boolean isOwn = tenant.equals("bolt");
-      Random random = isOwn ? common : hidden;
-      boolean isLarge = !isOwn && isOdd && number < 8;
-      Map<String, Object> values = new HashMap<>();
-      values.put("carrier", tenant);
-      values.put(
-          "price", isLarge && number % 4 == 0 ? "free" : (Object) (long) random.nextInt(100));
-      values.put("late", random.nextBoolean());
-      values.put("sealed", isLarge ? "yes" : (Object) true);
-      values.put("fragile", number % 3 > 0);
-      values.put("due", random.nextBoolean() ? 0 : LATER);
-      values.put("note", "x".repeat(isLarge ? 100_000 : random.nextInt(5)));
-      values.put(
-          "tags",
-          LongStream.range(0, isLarge ? 10_000 : random.nextInt(4))
-              .map(tag -> -tag)
-              .boxed()
-              .toList());
-      String id = tenant + "-" + number;
-      return List.of(
-          put("Load", id, values),
-          link("Load", id, "IN", "Yard", 1L, Map.of("bay", (long) random.nextInt(100))));
-    }
-
-    private void write(List<Change> changes) {
-      now += 10;
-      var commit = new Commit(List.of(), changes);
-      assertThat(graph.apply(now, commit)).isInstanceOf(Committed.class);
-      naive.apply(now, commit);
-    }
-
-    private static Change put(String label, Object id, Map<String, Object> values) {
-      return new Change.Put(new VertexId(label, id), Update.setting(new HashMap<>(values)));
-    }
-
-    private static Change link(
-        String from,
-        Object fromId,
-        String type,
-        String to,
-        Object toId,
-        Map<String, Object> values) {
-      var edge = new EdgeId(new VertexId(from, fromId), type, new VertexId(to, toId));
-      return new Change.Link(edge, Update.setting(new HashMap<>(values)));
-    }
-
-    @Override
-    public void close() {
-      graph.close();
-    }
   }
 }
