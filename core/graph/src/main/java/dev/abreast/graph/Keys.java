@@ -139,7 +139,8 @@ public final class Keys {
               ? number.longValue()
               : Double.doubleToLongBits(number) + seed;
       case String text -> {
-        long hash = seed + text.length();
+        // With a list's start, whatever the seed, a list of its characters would have its hash.
+        long hash = Long.reverse(seed) + text.length();
         for (int i = 0; i < text.length(); i++) {
           hash = combine(hash, text.charAt(i));
         }

@@ -175,6 +175,12 @@ class IndexTest {
     assertThat(hashes).hasSize(2000);
   }
 
+  /** Else a console that may store its own key could get another tenant's prefix in an index. */
+  @Test
+  void aListOfCharactersHashesApartFromTheirText() {
+    assertThat(Keys.hashOfValue(List.of(97L, 98L), 7)).isNotEqualTo(Keys.hashOfValue("ab", 7));
+  }
+
   @Test
   void aValueOfOneTypeHashesApartFromThoseOfAnother() {
     List<Object> values =
