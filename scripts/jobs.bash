@@ -65,7 +65,7 @@ start_job() {
   set -m
   (
     taskset -cp "$list" $BASHPID >/dev/null
-    [ "${pool_of[$1]}" = free_cores ] || renice --priority 8 $BASHPID >/dev/null || true
+    [ "${pool_of[$1]}" = free_cores ] || renice --priority 19 $BASHPID >/dev/null || true
     set +m
     run_logged "$1"
   ) </dev/null &
