@@ -62,6 +62,7 @@ One rule would suit all three spellings: an error counts only for a match in whi
 ## Two chains: a refusal
 Only a chain whose tests can fail is searched now, so it no longer matters which of two is written first. If such a chain could share an edge with another that is searched, the query is refused in all its spellings.
 Refusing only when a step fails would have kept more queries working. But the spelling with no bound never meets the error on the longer path, so the spellings would still have differed.
+At first that also refused `r.kind IN ['a', 'b']`, `coalesce(r.closed, false) = false`, `type(r)` and `datetime()`, which can't fail. A tester, a model, found those by running random queries beside 0.9.3.
 `ListedPathsTest.twoChainsThatCouldShareAnEdgeAreRefusedIfBothCanFail` and `ofTwoChainsTheOneThatCanFailIsSearched` check it.
 
 ## Test

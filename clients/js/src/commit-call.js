@@ -219,6 +219,9 @@ export class CommitCall extends Call {
     const isTooLate = this.#mayExpireUnseen && error.code === "expired";
     if (isTooLate) this.session.revisionTime = 0;
     const isSettled = answered && settles(error) && !isTooLate;
+    if (answered && error.code === "wrong_cluster" && this.#mayBeOfAnAncestor()) {
+      return this.#failInDoubt("outcome_forgotten", error.message, answered);
+    }
     if (isSettled || !this.#doubt.mayApply) {
       this.#leave(answered, isSettled);
       return super.failed(error, answered);
@@ -237,6 +240,14 @@ export class CommitCall extends Call {
     this.#forgottenBecause = cause;
     this.#wasWithheld = false;
     void this.begin();
+  }
+
+  /**
+   * A cluster that was recovered twice refuses the oldest id like a stranger's, though it may hold
+   * that cluster's commits. It refuses every late attempt that names that id, too.
+   */
+  #mayBeOfAnAncestor() {
+    return !this.#turn && !this.#doubt.mayApply && this.session.link.cluster?.includes("-");
   }
 
   /**

@@ -49,7 +49,9 @@ const MOST_GROWTH = 50;
  * with, which shows whether the ends still suit it.
  *
  * With `sortsAfter`, every key lies in one page. Unless the query's text shows that, the client finds
- * out by probes. Their ends enclose all keys in the order of ORDER BY, and none by `<` and `>`.
+ * out by probes. Their ends enclose all keys in the order of ORDER BY, and none by `<` and `>`. The query
+ * may still compare the wrong values, so the list also keeps the tail from before its last end, and
+ * checks that this end and the first one cut it with no loss.
  *
  * With those operators, a row whose key doesn't compare with an end is in no page. So such a list also
  * watches its start uncut, and no row shows unless that agrees with the pages up to there. If a node
@@ -110,6 +112,7 @@ export class PageLayout {
     );
     if (ends.length > 0) {
       want.set("head", this.#memberKey(null, null, size + 1));
+      if (mayBeTotal) want.set("former tail", this.#memberKey(ends.at(-2) ?? null, null, size + 1));
       if (typeof check === "number") want.set("uncut", this.#memberKey(null, null, check));
       const query = check === "strays" && strayQuery(member.query ?? "");
       if (query) want.set("strays", this.#memberKey(ends, null, 1, { query }));
@@ -151,7 +154,7 @@ export class PageLayout {
     const head = (rows.get("head") ?? []).map((row) => this.#key(row, isTotal));
     if (this.#cutsRightly(pages, head[0], isTotal)) return { rows, pages, isTotal };
     if (this.#ends.every((end) => encode(end) === encode(head[this.#size - 1] ?? []))) {
-      refuse("the query must compare the columns of `by` with $after and $until, in its own order");
+      refuseComparison();
     }
     return undefined;
   }
@@ -212,6 +215,10 @@ export class PageLayout {
         "each column of `by` must hold values of one type, unless the query uses sortsAfter()",
       );
     }
+    if (isTotal && this.#ends.length > 0) {
+      this.#requireSameStart(rows.get("head"), pages);
+      this.#requireSameStart(rows.get("former tail"), pages.slice(-2));
+    }
     const inTail = pages.at(-1)?.length ?? 0;
     const ahead = inTail - (this.#isOpen ? this.#size : 0);
     let hasMore = overfull >= 0 || ahead > 0;
@@ -239,6 +246,17 @@ export class PageLayout {
       }
     }
     return { rows: Object.freeze(known.slice(0, count)), hasMore };
+  }
+
+  /**
+   * @param {Item[] | undefined} uncut the first rows from where these pages start
+   * @param {Item[][]} pages
+   */
+  #requireSameStart(uncut, pages) {
+    /** @param {Item[]} rows */
+    const start = (rows) =>
+      encode(rows.slice(0, this.#size + 1).map((row) => this.#key(row, true)));
+    if (uncut && start(uncut) !== start(pages.flat())) refuseComparison();
   }
 
   /**
@@ -339,4 +357,11 @@ export class PageLayout {
  */
 function refuse(problem) {
   throw new AbreastError({ code: "bad_request", message: `in a list of pages, ${problem}` });
+}
+
+/** @returns {never} */
+export function refuseComparison() {
+  refuse(
+    "the query must compare the columns of `by` with $after and $until, in its own order, and keep the row at $until",
+  );
 }

@@ -2,7 +2,7 @@
 /** @import { SharedGroup, Snapshot } from "./shared-group.js" */
 /** @import { Member, MemberResult, PageOptions, PagesState } from "./types.js" */
 import { AbreastError } from "./error.js";
-import { PageLayout } from "./page-layout.js";
+import { PageLayout, refuseComparison } from "./page-layout.js";
 
 /**
  * @typedef {object} PagesResult
@@ -13,6 +13,9 @@ import { PageLayout } from "./page-layout.js";
  */
 
 export const NOT_YET = "the rows asked for have not come yet";
+
+/** The same rows lead to only a few layouts in a row, unless the query ignores where pages are cut. */
+const MOST_TURNS = 50;
 
 /**
  * A long list, whose pages are members of one group. The group changes from one layout's members
@@ -113,9 +116,12 @@ export class Pages {
 
   /**
    * @param {Snapshot} snapshot
+   * @param {number} turns how many layouts this snapshot has led to
    * @returns {PagesResult}
    */
-  #resultAt({ state, results, refusals, error }) {
+  #resultAt(snapshot, turns = 0) {
+    const { state, results, refusals, error } = snapshot;
+    if (turns > MOST_TURNS) refuseComparison();
     const [wanted] = this.#layouts;
     if (!wanted) return {};
     const keysOf = (/** @type {PageLayout} */ layout) => [...layout.want.values()];
@@ -124,7 +130,7 @@ export class Pages {
       const cheaper = wanted.layout.without(refused);
       if (!cheaper) return { error: refusals.get(refused) };
       this.#want(cheaper, wanted.member);
-      return this.#resultAt({ state, results, refusals, error });
+      return this.#resultAt(snapshot, turns + 1);
     }
     /** @param {{ layout: PageLayout }} one */
     const isWhole = ({ layout }) => keysOf(layout).every((key) => results.has(key));
@@ -142,14 +148,14 @@ export class Pages {
       if (!reading) {
         if (member === wanted.member) this.#want(layout.restarted(), member);
         this.#layouts = this.#layouts.filter((one) => one !== shown);
-        return this.#resultAt({ state, results, refusals, error });
+        return this.#resultAt(snapshot, turns + 1);
       }
       this.#read = { layout, results: own, ...layout.read(reading) };
       const fitted = shown === wanted ? layout.fit(reading) : layout;
       if (fitted !== layout) {
         this.#want(fitted, member);
         // The group may have all its members already, and then has no more news.
-        return this.#resultAt({ state, results, refusals, error });
+        return this.#resultAt(snapshot, turns + 1);
       }
     }
     const { rows, hasMore } = this.#read;

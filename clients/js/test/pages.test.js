@@ -36,15 +36,17 @@ async function nextRequest() {
   return socket.sent.shift();
 }
 
+const isBetween = (one, after, until) => (!after || one > after[0]) && (!until || one <= until[0]);
+
 /** Answers the next subscribe or modify from a list with these ids. */
-async function serve(ids) {
+async function serve(ids, isInPage = isBetween) {
   const { op, id, members, set = members, drop } = await nextRequest();
   group = id;
   for (const name of drop ?? []) names.delete(name);
   for (const name of Object.keys(set ?? {})) names.add(name);
   const results = Object.entries(set ?? {}).map(([name, { params }]) => {
     const { after, until, limit } = params;
-    const fits = (one) => (!after || one > after[0]) && (!until || one <= until[0]);
+    const fits = (one) => isInPage(one, after, until);
     const asksForStrays = Array.isArray(after?.[0]);
     const between = ids.filter((one) => (asksForStrays ? one === null : fits(one ?? NaN)));
     const rows = between.slice(0, Number(limit.$int)).map((one) => [one]);
@@ -191,6 +193,44 @@ test.for([
   } while (socket.sent[0]?.op === "modify");
 
   expect(codes).toEqual(["bad_request"]);
+});
+
+test.for([
+  ["is sound", isBetween, 12],
+  ["leaves out each end", (id, after, until) => isBetween(id, after, until) && id !== until?.[0]],
+  [
+    "skips a tie after a late end",
+    (id, a, u) => isBetween(id, a, u) && !(id === 7 && a?.[0] === 6),
+  ],
+])("a list by sortsAfter that %s loses no row in silence", async ([, isInPage, count]) => {
+  const ids = Array.from({ length: 12 }, (_, i) => i + 1);
+  const ends = [];
+  const list = client.watchPages(
+    { query: "sortsAfter([id], $after) sortsAfter([id], $until) $limit" },
+    options,
+    ({ rows, hasMore, live }) => {
+      expect(rows.map(({ id }) => id)).toEqual(ids.slice(0, rows.length));
+      if (live) hasMore ? list.loadMore() : ends.push(rows.length);
+    },
+    ({ code }) => ends.push(code),
+  );
+
+  do await serve(ids, isInPage);
+  while (socket.sent[0]?.op === "modify");
+
+  expect([...new Set(ends)]).toEqual([count ?? "bad_request"]);
+});
+
+test("a list whose query puts every row before each end gives an error", async () => {
+  const ids = Array.from({ length: 12 }, (_, i) => i + 1);
+  const onError = vi.fn();
+  const query = "sortsAfter([-id], $after) sortsAfter([-id], $until) $limit";
+  client.watchPages({ query }, options, () => {}, onError);
+
+  do await serve(ids, (_, after) => !after);
+  while (socket.sent[0]?.op === "modify");
+
+  expect(onError.mock.calls).toMatchObject([[{ code: "bad_request" }]]);
 });
 
 test("a list that is emptied shows that at the group's revision", async () => {

@@ -219,6 +219,10 @@ final class CommitCall extends Call<Response.Committed> {
   void onFailed(Failure failure) {
     endAttempt(true);
     timeout.cancel();
+    if (wasRefusedForGood && failure.code() == ErrorCode.WRONG_CLUSTER && mayBeOfAnAncestor()) {
+      failInDoubt(ErrorCode.OUTCOME_FORGOTTEN, failure.message());
+      return;
+    }
     if (isSettled || !doubt.mayApply()) {
       leave();
       super.onFailed(failure);
@@ -251,6 +255,16 @@ final class CommitCall extends Call<Response.Committed> {
       wasRefusedForGood = false;
       super.begin();
     }
+  }
+
+  /**
+   * A cluster that was recovered twice refuses the oldest id like a stranger's, though it may hold
+   * that cluster's commits. It refuses every late attempt that names that id, too.
+   */
+  private boolean mayBeOfAnAncestor() {
+    return turn == null
+        && !doubt.mayApply()
+        && ClusterIds.isRecovered(requireNonNull(session.link.cluster()));
   }
 
   /** Whether the log gives this only for a key under which nothing more can apply. */

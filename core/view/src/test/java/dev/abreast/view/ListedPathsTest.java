@@ -429,8 +429,22 @@ class ListedPathsTest {
 
   @ParameterizedTest
   @ValueSource(
+      strings = {"coalesce(r.open, true)", "1 IN r.kms", "2 / r.km IN [1]", "type(r.x) = 'A'"})
+  void aTestThatOnlyLooksSafeStillCountsAsAbleToFail(String test) {
+    String query =
+        "MATCH ({id: 0})-[r*1..2 WHERE %s]->()-[s*]->(z) RETURN DISTINCT z".formatted(test);
+    assertThatThrownBy(() -> Cypher.parse(new Member(query)))
+        .hasMessageContaining("a MATCH of its own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
       strings = {
         "-[r*1..2 WHERE r.km = 1]->(b)-[s*1..# WHERE 2 / s.km > 0]->(z {id: 3})",
+        "-[r*1..2 WHERE r.km IN [1, 7]]->(b)-[s*1..# WHERE 2 / s.km > 0]->(z {id: 3})",
+        "-[r*1..2 WHERE coalesce(r.km, 0) = 1]->(b)-[s*1..# WHERE 2 / s.km > 0]->(z {id: 3})",
+        "-[r*1..2 WHERE r.km = 1 AND type(r) = 'ROAD']->(b)-[s*1..# WHERE 2 / s.km > 0]->(z {id: 3})",
+        "-[r*1..2 WHERE r.km = 1 OR r.end > datetime()]->(b)-[s*1..# WHERE 2 / s.km > 0]->(z {id: 3})",
         "-[r*1..2]->(b)-[s*1..# WHERE 2 / s.km > 0]->(z {id: 3}) WHERE all(e IN r WHERE e.km = 1)",
         "-[r*1..2 WHERE 2 / r.km > 1]->(b {id: 1}) MATCH (b)-[s*1..# WHERE 2 / s.km > 0]->(z {id: 3})"
       })

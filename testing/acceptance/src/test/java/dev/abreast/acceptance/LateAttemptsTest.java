@@ -43,6 +43,10 @@ class LateAttemptsTest extends InShell {
 
     String current = status().path("cluster").asString();
     assertThat(shell.abreast("status", url).result()).contains("/cluster/" + current);
+    assertThat(Wire.http(port, "/cluster/" + current, null).headers().firstValue("location"))
+        .contains(current + "/");
+    assertThat(Wire.http(port, "/cluster/" + current + "/page/main.js", null).statusCode())
+        .isEqualTo(200);
     shell.abreast("commit", url + "/cluster/" + current, payment(current, 5)).result();
     shell.abreast("define", url + "/cluster/" + current, "names.json").result();
     assertThat(post("/v1/query", PAID).at("/members/m/rows/0/0").asLong()).isEqualTo(2);

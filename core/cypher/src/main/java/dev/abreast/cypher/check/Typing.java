@@ -96,7 +96,7 @@ final class Typing {
 
   /** False only if no row can make a condition fail. */
   boolean mayFail(Expr condition) {
-    return mayFail(condition, this::isElement);
+    return mayFail(condition, this::isElement, value -> isSafe(value, this::isElement));
   }
 
   /** The same for the tests of a chain's steps, whose variables hold vertices and edges. */
@@ -105,18 +105,44 @@ final class Typing {
         value ->
             (value instanceof Variable part && search.roles().containsKey(part))
                 || isElement(value);
-    return search.tests().stream().anyMatch(test -> mayFail(test, isElement));
+    Predicate<Expr> isSafe = value -> isSafeInStep(value, search, isElement);
+    return search.tests().stream().anyMatch(test -> mayFail(test, isElement, isSafe));
   }
 
-  private static boolean mayFail(Expr condition, Predicate<Expr> isElement) {
-    Predicate<Expr> mayFail = part -> mayFail(part, isElement);
+  /** It knows more forms than {@link #isSafe}, since here a doubt can get a query refused. */
+  private boolean isSafeInStep(Expr value, Search search, Predicate<Expr> isElement) {
+    boolean takesAnyOperands =
+        switch (value) {
+          case Expr.Coalesce _ -> true;
+          case Expr.Binary(var operator, _, var list) when operator == BinaryOperator.IN ->
+              parameters.isConstant(list) && of(list).isAmong(Types.LIST);
+          case Expr.Call(var function, var arguments) ->
+              switch (function) {
+                case TYPE -> isEdge(arguments.getFirst(), search);
+                case NOW -> arguments.getLast().equals(new Literal("Z"));
+                default -> false;
+              };
+          default -> false;
+        };
+    return takesAnyOperands
+        ? value.children().stream().allMatch(part -> isSafeInStep(part, search, isElement))
+        : isSafe(value, isElement);
+  }
+
+  private static boolean isEdge(Expr value, Search search) {
+    return value instanceof Variable part && search.roles().get(part) == Search.Role.EDGE;
+  }
+
+  private static boolean mayFail(
+      Expr condition, Predicate<Expr> isElement, Predicate<Expr> isSafe) {
+    Predicate<Expr> mayFail = part -> mayFail(part, isElement, isSafe);
     return switch (condition) {
       case Expr.Literal _ -> false;
       case Expr.HasLabel(var subject, _) -> !isElement.test(subject);
       case Expr.Binary(var operator, var left, var right) ->
-          operator.canFail() || !isSafe(left, isElement) || !isSafe(right, isElement);
+          operator.canFail() ? !isSafe.test(condition) : !isSafe.test(left) || !isSafe.test(right);
       case Expr.Unary(var operator, var operand) ->
-          operator == UnaryOperator.NOT ? mayFail.test(operand) : !isSafe(operand, isElement);
+          operator == UnaryOperator.NOT ? mayFail.test(operand) : !isSafe.test(operand);
       case Expr.And _, Expr.Or _ -> condition.children().stream().anyMatch(mayFail);
       case Expr.Exists(var body) ->
           !body.clauses().stream()

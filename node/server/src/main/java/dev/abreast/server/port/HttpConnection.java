@@ -203,6 +203,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       require(grant, role);
     }
     RequestScope.require(request, backend);
+    String target = request.uri();
+    String cluster = ClusterIds.inPath(target);
+    if (cluster != null && target.equals(ClusterIds.url("", cluster))) {
+      // The page's links are relative, and would replace the id.
+      return CompletableFuture.completedFuture(
+          new Reply(307, "text/plain", new byte[0]).with(HttpHeaderNames.LOCATION, cluster + "/"));
+    }
     Grant sender = grant.orElse(Grant.STRANGER);
     RetryKey key = retryKey(request);
     long since = unchangedSince(request);
