@@ -12,10 +12,14 @@ import dev.abreast.model.ErrorCode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
@@ -113,6 +117,32 @@ class ConnectionOptionsTest {
     } finally {
       mute.stop(0);
       node.stop(0);
+    }
+  }
+
+  @Test
+  void aTokenServesWhileItsFileIsReplaced(@TempDir Path folder) throws Exception {
+    HttpServer echo =
+        serve(exchange -> {
+          String bearer = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(bearer.getBytes(UTF_8));
+          exchange.close();
+        });
+    try {
+      Path file = folder.resolve("token");
+      var options =
+          CommandLine.populateCommand(new ConnectionOptions(), urlOf(echo), "--token-file=" + file);
+      for (String text : List.of("first\n", "")) {
+        Files.writeString(file, text);
+        assertThat(options.get(DefineCommand.PATH)).asString(UTF_8).isEqualTo("Bearer first");
+      }
+      Files.delete(file);
+      assertThat(options.get(DefineCommand.PATH)).asString(UTF_8).isEqualTo("Bearer first");
+      Files.writeString(file, "second");
+      assertThat(options.get(DefineCommand.PATH)).asString(UTF_8).isEqualTo("Bearer second");
+    } finally {
+      echo.stop(0);
     }
   }
 
