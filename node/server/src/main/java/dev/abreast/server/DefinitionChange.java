@@ -32,12 +32,13 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
     return mode == Mode.RESTORE ? this : new DefinitionChange(restated, mode);
   }
 
-  /** The lowest level at which every node can read and obey these definitions. */
+  /** The lowest served level at which every node can read and obey these definitions. */
   FeatureLevel levelNeeded() {
-    return given.values().stream()
-        .filter(Objects::nonNull)
-        .map(DefinitionChange::levelOf)
-        .reduce(FeatureLevel.TWO, FeatureLevel::max);
+    boolean isNew =
+        given.values().stream()
+            .filter(Objects::nonNull)
+            .anyMatch(DefinitionChange::needsLevelEleven);
+    return isNew ? FeatureLevel.ELEVEN : FeatureLevel.OLDEST_SERVED;
   }
 
   /** Whether any definition has a field that releases before 0.10.0 can't read. */
@@ -62,20 +63,10 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
     }
   }
 
-  private static FeatureLevel levelOf(Definition definition) {
+  private static boolean needsLevelEleven(Definition definition) {
     // A mention that is no call only has to wait for the end of an upgrade.
     String text = new String(DefinitionJson.encode(Map.of("", definition)), StandardCharsets.UTF_8);
-    if (text.toLowerCase(Locale.ROOT).contains("sortsafter")) {
-      return FeatureLevel.ELEVEN;
-    }
-    return switch (definition) {
-      case Definition _ when hasMarkOrWritable(definition) -> FeatureLevel.ELEVEN;
-      case Definition typed when !typed.types().isEmpty() -> FeatureLevel.EIGHT;
-      case Definition.Write write when !write.messages().isEmpty() -> FeatureLevel.EIGHT;
-      case Definition.Write write when !write.seeingAll().isEmpty() -> FeatureLevel.SEVEN;
-      case Definition.Policy _ -> FeatureLevel.SEVEN;
-      default -> FeatureLevel.ONE;
-    };
+    return hasMarkOrWritable(definition) || text.toLowerCase(Locale.ROOT).contains("sortsafter");
   }
 
   /** One that was unfit before may stay as it is. */
