@@ -83,7 +83,7 @@ function run(main) {
     if (!ending) console.error(e);
     end(2);
   };
-  for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => end(2));
+  for (const signal of ["SIGHUP", "SIGINT", "SIGTERM"]) process.on(signal, () => end(2));
   process.on("uncaughtException", fail);
   main().then((behaved) => {
     // Node itself exits with 1 if a script can't be loaded, so the runner also looks for this line.

@@ -17,6 +17,12 @@ const {
 const release = (...version) =>
   cp.execFileSync(`${ROOT}/scripts/build-release`, version, { encoding: "utf8" }).trim();
 
+/**
+ * In the script's process group, a paused node would get SIGHUP once the shell that began the run ends.
+ * `detached` would also give it a session, and with that a larger share of the CPU.
+ */
+const IN_OWN_GROUP = ["perl", "-e", 'setpgrp; exec @ARGV or die "$ARGV[0]: $!"', "--"];
+
 const address = (i) => `127.0.0.1:${PORT + 3 * i}`;
 const jvm = (heap, cores = 4) => `-Xmx${heap} -XX:ActiveProcessorCount=${cores}`;
 const withJavaOptions = (options) => ({
@@ -56,7 +62,7 @@ function unstartedNode(i, settings) {
         voters.map(n.addressOf).join(),
       ];
       const command = [n.launcher ?? LAUNCHER, "node", ...options, ...n.args];
-      n.p = cp.spawn("bash", ["-c", `${n.shell}\nexec "$@"`, "-", ...command], {
+      n.p = cp.spawn("bash", ["-c", `${n.shell}\nexec "$@"`, "-", ...IN_OWN_GROUP, ...command], {
         cwd: dir(),
         stdio: ["ignore", out, out],
         env: { ...withJavaOptions(n.java), ...n.env },

@@ -10,6 +10,7 @@ const {
   mustRun,
   ready,
   run,
+  settle,
   snapshot,
   unstartedNode,
 } = require("../lib");
@@ -33,7 +34,7 @@ run(async () => {
   if (!(await ready(lone.start(), 120000))) return true;
   const url = lone.url + (CONTROL ? /\/cluster\/\w+/.exec(grown.text)[0] : "");
   const request = { method: "POST", body: JSON.stringify({ do: [{ put: ["Payment", 2] }] }) };
-  const answer = await (await fetch(`${url}/v1/commit`, request)).json();
+  const answer = await settle(async () => (await fetch(`${url}/v1/commit`, request)).json());
   if (answer.code && answer.code !== "wrong_cluster") throw Error(JSON.stringify(answer));
   log("at the old voter, a commit got", answer);
   return answer.code === "wrong_cluster";

@@ -6,7 +6,7 @@ const {
   dir,
   log,
   ready,
-
+  settle,
   shim,
   sleep,
   startNode,
@@ -39,10 +39,18 @@ async function up(n) {
   return connect(n.port);
 }
 
+/** A busy machine can make the leader change. A put is safe to repeat, so it is sent until it has a lasting answer. */
+async function put(c, change) {
+  const passing = ["overloaded", "unavailable", "unknown_outcome"];
+  const answer = await settle(() => c.commit([change]), passing);
+  if (answer.code) throw Error(JSON.stringify(answer));
+  return answer;
+}
+
 async function write(n, label, count) {
   const c = await up(n);
   let last;
-  for (let i = 0; i < count; i++) last = await c.must([{ put: [label, i] }]);
+  for (let i = 0; i < count; i++) last = await put(c, { put: [label, i] });
   return last.revision;
 }
 
@@ -50,7 +58,7 @@ async function write(n, label, count) {
 async function writeBulk(n, count, kept) {
   const c = await up(n);
   for (let i = 0; i < count; i++)
-    await c.must([{ put: ["Note", i % kept], set: { text: `${Math.random()}`.padEnd(1e6, "a") } }]);
+    await put(c, { put: ["Note", i % kept], set: { text: `${Math.random()}`.padEnd(1e6, "a") } });
 }
 
 const payments = async (n) => (await (await up(n)).read("MATCH (p:Payment) RETURN count(p)"))[0][0];
@@ -106,7 +114,6 @@ module.exports = {
   REJOIN_MS,
   shortDisk,
   clockBehind,
-
   up,
   write,
   writeBulk,
