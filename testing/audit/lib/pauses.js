@@ -8,6 +8,12 @@ const TICK_MS = 20;
 /** A timer that is late by less is ordinary, and a deadline's slack covers it. */
 const LEAST_PAUSE_MS = 100;
 
+/**
+ * How far pauses may move one deadline. A longer pause is a silence, which excuses its cases anyway.
+ * Many short ones delay no message by their sum, since the sockets are read between them.
+ */
+const MOST_PUT_OFF_MS = 2000;
+
 /** Notes each span for which the event loop was overdue, until the returned function is called. */
 export function notePauses() {
   let due = now() + TICK_MS;
@@ -33,7 +39,7 @@ export function runningBefore(pauses, t, ms) {
   for (let i = pauses.length - 1; i >= 0 && pauses[i].t > start; i--) {
     start -= Math.max(0, Math.min(pauses[i].t, t) - pauses[i].from);
   }
-  return start;
+  return Math.max(start, t - ms - MOST_PUT_OFF_MS);
 }
 
 /** The time by which the audit has run for `ms` since `t`. */
@@ -42,5 +48,5 @@ export function runningAfter(pauses, t, ms) {
   for (const pause of pauses) {
     if (pause.from < end) end += Math.max(0, pause.t - Math.max(pause.from, t));
   }
-  return end;
+  return Math.min(end, t + ms + MOST_PUT_OFF_MS);
 }

@@ -19,6 +19,12 @@ test("only the pauses within a span lengthen it", () => {
   assert.equal(runningAfter(pauses, 1200, 50), 1550);
 });
 
+test("an audit that is busy throughout still has deadlines", () => {
+  const pauses = Array.from({ length: 1000 }, (_, i) => paused(200 * i + 20, 200 * (i + 1)));
+  assert.equal(runningBefore(pauses, 100_000, 2000), 96_000);
+  assert.equal(runningAfter(pauses, 100_000, 4000), 106_000);
+});
+
 /** Whether it is a breach that a group lacks, untold, what was acknowledged at 10 s. */
 function isBreach(name, t, ...pauses) {
   const history = new History(pauses);

@@ -66,8 +66,8 @@ async function traces(leader) {
  * Whether the odd node behaved. `revision` ends the history. `catchUp` lets that node become an ordinary one, and is called once it has
  * answered all, or has had the requests for `oddSeconds`.
  */
-async function behaves({ leader, odd, revision, catchUp, oddSeconds }) {
-  const all = requests(revision);
+async function behaves({ leader, odd, revision, catchUp, oddSeconds, hasOlderVoter }) {
+  const all = requests(revision, hasOlderVoter);
   const firsts = all.map(([, , send]) => attempt(send, odd, "odd"));
   await within(oddSeconds ?? 0, Promise.all(firsts));
   catchUp?.();
@@ -101,7 +101,14 @@ async function emptyReplicaBehaves({ isLeaderOlder }) {
   net.set(["0>1"], { rate: 150_000, onlyFeed: true });
   odd.start([0]);
   await until(() => /Following|Copying/.test(odd.said()), PATIENCE_MS, "the replica to join");
-  return behaves({ leader, odd, revision, catchUp: net.heal, oddSeconds: 3 });
+  return behaves({
+    leader,
+    odd,
+    revision,
+    catchUp: net.heal,
+    oddSeconds: 3,
+    hasOlderVoter: isLeaderOlder,
+  });
 }
 
 module.exports = { nodesWith, behaves, emptyReplicaBehaves };

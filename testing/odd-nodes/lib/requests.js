@@ -5,6 +5,9 @@ const { payment, tick } = require("./history");
 const DEPOT = "MATCH (d:Depot) RETURN d.open";
 const IS_OPEN = "MATCH (d:Depot) WHERE d.open RETURN d";
 
+/** A refusal that may be retried, but lasts as long as the cluster has an older voter. */
+const WAITS = "waits for the upgrade";
+
 /** The first message for a request that is not a mere receipt. Each attempt has a connection of its own. */
 async function exchange(n, request, bearer = n.token) {
   const { ws } = await connect(n.port, bearer);
@@ -20,13 +23,17 @@ async function exchange(n, request, bearer = n.token) {
 
 /** An answer without what may differ between twins, such as its revision. */
 function gist(answer) {
+  if (answer.code === "overloaded" && answer.message.includes("finish the upgrade")) return WAITS;
   const member = answer.members?.m;
   const rows = member?.rows ?? answer.results?.[0].rows ?? answer.revisions?.[0].do;
   return answer.code ?? member?.error?.code ?? (rows ? JSON.stringify(rows) : "ok");
 }
 
-/** All requests, for a history that ends at this revision. */
-function requests(revision) {
+/** Each release has its own word for what it can't do. */
+const CANNOT = ["bad_request", "bad_query", "unsupported", WAITS];
+
+/** All requests, for a history that ends at this revision. With `hasOlderVoter`, what needs the newest level must not apply. */
+function requests(revision, hasOlderVoter) {
   const ann = token("console", "ann", { abreast_queries: true });
   const ask = (op, member, more, bearer) => async (n) =>
     gist(await exchange(n, { op, members: { m: member }, ...more }, bearer));
@@ -38,6 +45,7 @@ function requests(revision) {
   const call = (name, bearer) => commit(name, (id) => ({ name, params: { id } }), bearer);
   const define = (name, definition) => async (n, tag) =>
     gist(await http(n, "/v1/definitions", { [`${name}_${tag}`]: definition }));
+  const ifNewest = hasOlderVoter ? CANNOT : "ok";
   const isOpen = (open) => ({ exists: ["Depot", 1], with: { open } });
 
   const reads = ["query", "subscribe"].flatMap((op) => [
@@ -112,7 +120,6 @@ function requests(revision) {
       "bad_request",
       define("unfit", { console: true, if: [{ none: "MATCH (d:Doc) RETURN d" }], do: [] }),
     ],
-
     [
       "a definition with types",
       "ok",
@@ -129,6 +136,23 @@ function requests(revision) {
       commit("constraint", (id) => ({
         do: [{ cypher: `CREATE CONSTRAINT FOR (v:Van) REQUIRE v.\`${id}\` IS UNIQUE` }],
       })),
+    ],
+    ["a marked definition", ifNewest, define("marked", { query: "RETURN 5", sees: "all" })],
+    [
+      "a policy with a condition for writes",
+      ifNewest,
+      (n, tag) =>
+        define("writable", { label: `Of_${tag}`, visible: true, writable: false })(n, tag),
+    ],
+    [
+      "a definition with a new function",
+      ifNewest,
+      define("paged", { query: "RETURN sortsAfter(1, $after)" }),
+    ],
+    [
+      "a commit with a step for a job",
+      ifNewest,
+      commit("job", (id) => ({ jobs: [{ put: id.replace(" ", "-"), token: "t" }], do: add(id) })),
     ],
   ];
 }

@@ -16,5 +16,5 @@ run(async () => {
   await until(hasHandedOver, 300000, "the newer voter to lead");
   await firstHalf(leader);
   const revision = await secondHalf(leader);
-  return behaves({ leader, odd, revision });
+  return behaves({ leader, odd, revision, hasOlderVoter: true });
 });

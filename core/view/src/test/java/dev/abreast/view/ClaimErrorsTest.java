@@ -20,8 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A condition that reads a claim fails as any other does, in views, guards and writes. Under a
@@ -34,6 +36,8 @@ final class ClaimErrorsTest {
         (c)-[:OWNS {zero: 0}]->(l:Load {id: 1, carrier: 'acme', price: 5, km: 0}),
         (l)-[:BARRED]->(:Region {id: 'north'})
       """;
+  private static final String OWN_LOADS =
+      "MATCH (u:User {id: $auth.sub}) MATCH (l:Load {carrier: $auth.carrier}) WHERE ";
   private static final String HOLDS = "holds";
   private static final String GRANT = "g.kind = $kind AND g.scope.carrier = l.carrier";
 
@@ -178,9 +182,7 @@ final class ClaimErrorsTest {
                 each -> "MATCH (l:Load {carrier: $auth.carrier}) WHERE l.price > $least " + each),
             failingClaims(),
             failingFilters(),
-            besideUser.map(each ->
-                "MATCH (u:User {id: $auth.sub}) MATCH (l:Load {carrier: $auth.carrier}) WHERE "
-                    + each),
+            besideUser.map(each -> OWN_LOADS + each),
             conditions.map(each -> "MATCH (l:Load) WHERE l.price > $least AND (" + each + ")"),
             clauses.map(
                 each -> each.replace("STEPS", "(()-[r:OWNS]->() WHERE $auth.sub IN r.zero)+")))
@@ -202,6 +204,70 @@ final class ClaimErrorsTest {
   void aFilterBesideAClaimNeverFailsInSilence(String clauses) {
     assertThat(answers(FeatureLevel.NEWEST, member(clauses + " RETURN 1 AS found", 0)))
         .containsOnly(ErrorCode.QUERY_FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "l.owner = $auth.sub OR $least = 0 OR l.km > 1 / $least",
+        "$auth.sub = 'ann' OR l.km > 1 / $least",
+        "l.owner = $auth.sub OR CASE $least WHEN 0 THEN true ELSE l.km > 1 / $least END",
+        "l.owner = $auth.sub OR l.km IN $kind OR l.km = 0 OR l.km IN $auth.sub",
+        "l.owner = $auth.sub OR l.km = 0 OR ($least > 0 AND l.km > 1 / $least)"
+      })
+  void aTestThatAnotherSparesFailsNothing(String condition) {
+    String query = OWN_LOADS + "l.price > u.zero AND (" + condition + ") RETURN 1";
+    assertThat(answers(FeatureLevel.NEWEST, member(query, 0))).isEqualTo(answersFor(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WHERE l.price < $least AND ($auth.sub = 'ann' OR l.carrier IN $auth.sub)",
+        "WHERE ($auth.sub = 'bob' AND l.carrier IN $auth.sub) OR l.carrier = $auth.sub",
+        "WHERE l.price < $least WITH l WHERE $auth.sub = 'ann' OR l.carrier IN $auth.sub",
+        "-->(d) WHERE l.km > $least AND (l.owner = $auth.sub OR $least IN l.price)",
+        "-->(d) WHERE l.km > $least AND (l.zone = d.zone OR l.price * $least / l.km > 0)"
+      })
+  void norDoesOneOnARowThatAnotherRejects(String clauses) {
+    String query = "MATCH (l:Load {carrier: $auth.carrier}) " + clauses + " RETURN 1";
+    assertThat(answers(FeatureLevel.NEWEST, member(query, 0))).isEqualTo(answersFor(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "l.carrier = $auth.carrier AND (l.agent = $auth.sub OR l.price / l.km > 1)",
+        "(l.price / l.km > 1 AND l.carrier = $auth.carrier) OR $auth.sub = 'root'",
+        "l.carrier = $auth.carrier AND (l.public OR l.agent = $auth.sub OR l.price / l.km > 1)",
+        "l.price AND (l.public OR l.carrier = $auth.carrier)"
+      })
+  void aConditionFailsOnlyForARowThatAllTheOthersAccept(String condition) {
+    Map<String, Object> expected =
+        Map.of(
+            "l.km <> 0", 0,
+            "l.km > $least", 0,
+            "NOT (l)-[:BARRED]->() AND l.km >= $least", 0,
+            "l.km >= $least", ErrorCode.QUERY_FAILED);
+    expected.forEach((filter, answer) -> {
+      String query = "MATCH (l:Load) WHERE %s AND (%s) RETURN l".formatted(filter, condition);
+      assertThat(answers(FeatureLevel.NEWEST, member(query, 0)))
+          .as(query)
+          .isEqualTo(answersFor(answer));
+    });
+  }
+
+  @Test
+  void aWriteGetsOnlyTheRowsThatALaterClauseAccepts() {
+    String statement =
+        OWN_LOADS
+            + "l.price > u.zero AND (l.owner = $auth.sub OR l.km < 9 / $least)"
+            + " WITH l WHERE l.km > 0 DETACH DELETE l WITH count(*) AS n MATCH (k:Load) RETURN k";
+    try (Graph graph = new Graph()) {
+      graph.apply(1000, Commit.of(new Change.Cypher(new Member(SCENE))));
+      assertThat(summary(graph.apply(2000, Commit.of(new Change.Cypher(member(statement, 1))))))
+          .isEqualTo(1);
+    }
   }
 
   @ParameterizedTest

@@ -530,6 +530,35 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
+  void aCopyInStepsThatStartsAgainPassesOverASecondLabel() throws Exception {
+    // The last row stops the copy, after some steps. Long ids make several pages of deletes.
+    database.execute(
+        """
+        CREATE TABLE scans (id text PRIMARY KEY, note text);
+        INSERT INTO scans SELECT g || repeat('x', 100) FROM generate_series(1, 80000) g;
+        INSERT INTO scans VALUES ('last', repeat('x', 17000000))\
+        """);
+    expectStop(follow("--in-steps"), "a value takes over");
+    shell.abreast("jobs", url, "--abandon", "follow-abreast").result();
+    write("CREATE (:Own:scans {id: '0'})");
+    database.execute("TRUNCATE scans; INSERT INTO scans VALUES ('5')");
+    Program follower =
+        shell.start(
+            "env",
+            "ABREAST_JAVA_OPTS=-Xmx128m",
+            Shell.LAUNCHER,
+            "follow",
+            database.url,
+            url,
+            "--in-steps",
+            "--recopy");
+    awaitRows(
+        follower.awaitOutput("Following"),
+        "MATCH (s:scans) RETURN s.id ORDER BY s.id",
+        "[[0], [5]]");
+  }
+
+  @Test
   void aCopyInStepsThatIsNoLongerReservedIsReplacedOnlyOnRequest() throws Exception {
     database.execute(FLEET);
     try (Connection open = database.connect();

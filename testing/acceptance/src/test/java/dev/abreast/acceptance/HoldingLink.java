@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
-import java.util.regex.Pattern;
 
 /**
  * A way to a node that holds back what clients send from some moment on, as a stalled node does.
@@ -25,7 +24,6 @@ final class HoldingLink implements AutoCloseable {
   private final ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final ByteArrayOutputStream held = new ByteArrayOutputStream();
-  private final List<ByteArrayOutputStream> sent = new CopyOnWriteArrayList<>();
   private volatile OutputStream heldFor = OutputStream.nullOutputStream();
 
   HoldingLink(int port, Moment moment) throws IOException {
@@ -48,15 +46,6 @@ final class HoldingLink implements AutoCloseable {
     return held.size();
   }
 
-  /** How often clients have sent a text on their WebSockets, before any was held back. */
-  long timesSent(String text) {
-    Pattern pattern = Pattern.compile(text, Pattern.LITERAL);
-    return sent.stream()
-        .mapToLong(
-            bytes -> pattern.matcher(ClientFrames.textOf(bytes.toByteArray())).results().count())
-        .sum();
-  }
-
   void deliver() throws IOException {
     held.writeTo(heldFor);
   }
@@ -71,8 +60,6 @@ final class HoldingLink implements AutoCloseable {
 
   private long pass(InputStream in, OutputStream out, Moment moment) throws Exception {
     byte[] piece = new byte[8192];
-    var passed = new ByteArrayOutputStream();
-    sent.add(passed);
     long bytes = 0;
     for (int count; (count = in.read(piece)) > 0; out.write(piece, 0, count)) {
       bytes += count;
@@ -81,7 +68,6 @@ final class HoldingLink implements AutoCloseable {
         held.write(piece, 0, count);
         return in.transferTo(held);
       }
-      passed.write(piece, 0, count);
     }
     return bytes;
   }
