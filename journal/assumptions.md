@@ -104,6 +104,7 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | Shortcut | It assumes that | Made sure of by |
 | --- | --- | --- |
 | A node's overlay of the definitions | a group resolves a name again when its overlay begins or ends | `Definitions.revisionOf` differs then, and a panel also compares its policies. `UpgraderTest` checks that, and `scripts/upgrade-consoles.mjs` checks each push. It keeps one set of at most 2 MiB of definitions |
+| A leader of 0.9.3 is spared an added policy | that policy hides nothing from the definition | the definition is the stored one, and its text repeats the policy or can't come to the label. A vertex that gets a second label while the commit travels is treated as 0.9.3 treats it. `OldLeaderTest` has each case. It caches about 4 MiB |
 | The start's check skips the log after a checkpoint of level 11 | no later entry has a lower level | a graph's level only rises. A node that wrongly passes the check still forbids what is uncovered |
 
 ## Three faults of the unreleased 0.10.0

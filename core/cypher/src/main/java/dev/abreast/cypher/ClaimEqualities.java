@@ -30,7 +30,7 @@ import java.util.stream.Stream;
 /**
  * Finds the equalities with a claim that definitions put on every use of a label, such as {@code
  * this.carrier = $auth.carrier}. A policy with that condition hides no vertex that they would
- * match. It only gives proposals for an admin to review, and no query's meaning depends on it.
+ * match. It serves only the upgrade from release 0.9.3, and no query's meaning depends on it.
  */
 public final class ClaimEqualities {
   private static final String CLAIM_PREFIX = Query.AUTH + ".";

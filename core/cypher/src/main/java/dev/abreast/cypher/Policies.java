@@ -44,6 +44,9 @@ public final class Policies {
    */
   private static final String CLOSED = "closed";
 
+  /** Follows conditions that are only for release 0.9.3, which reads no further than this word. */
+  private static final String SUPERSEDED = "superseded";
+
   /** What a query is run for. */
   public enum Use {
     /** A definition's query or statement. */
@@ -77,6 +80,10 @@ public final class Policies {
   private final @Nullable Policies general;
   private final boolean isClosed;
   private final @Nullable WriteRules writeRules;
+
+  /** The labels' conditions that a leader of release 0.9.3 is given, if those are others. */
+  private final @Nullable SortedMap<String, String> labelsForOldLeader;
+
   private final Map<Use, String> parameters = new ConcurrentHashMap<>();
 
   /** Policies that are not {@linkplain #isClosed closed}, and check no writes. */
@@ -95,12 +102,17 @@ public final class Policies {
     this.types = Collections.unmodifiableSortedMap(new TreeMap<>(types));
     this.mixed = null;
     this.general = null;
+    this.labelsForOldLeader = null;
   }
 
-  private Policies(Policies general, Set<String> mixed) {
+  private Policies(
+      Policies general,
+      @Nullable Set<String> mixed,
+      @Nullable SortedMap<String, String> labelsForOldLeader) {
     this.labels = general.labels;
     this.types = general.types;
-    this.mixed = Collections.unmodifiableSet(new TreeSet<>(mixed));
+    this.mixed = mixed == null ? null : Collections.unmodifiableSet(new TreeSet<>(mixed));
+    this.labelsForOldLeader = labelsForOldLeader;
     this.general = general;
     this.isClosed = general.isClosed;
     this.writeRules = general.writeRules;
@@ -176,7 +188,15 @@ public final class Policies {
 
   /** The same for a graph in which only these labels share a vertex. Its queries test less. */
   public Policies whereMixed(Set<String> someLabels) {
-    return new Policies(forAnyGraph(), someLabels);
+    return new Policies(forAnyGraph(), someLabels, null);
+  }
+
+  /**
+   * The same for any graph, with a {@link #parameter} from which release 0.9.3 reads these
+   * conditions for the labels. Later releases skip them.
+   */
+  public Policies withOldLeadersLabels(Map<String, String> conditions) {
+    return new Policies(forAnyGraph(), null, new TreeMap<>(conditions));
   }
 
   public Policies forAnyGraph() {
@@ -237,6 +257,10 @@ public final class Policies {
     Use use = Use.valueOf(words.remove());
     Map<String, String> labels = takeMap(words);
     Map<String, String> types = takeMap(words);
+    if (SUPERSEDED.equals(words.peek())) {
+      words.remove();
+      labels = takeMap(words);
+    }
     boolean isClosed = CLOSED.equals(words.peek());
     if (isClosed) {
       words.remove();
@@ -257,8 +281,12 @@ public final class Policies {
   private String encode(Use use) {
     var out = new StringBuilder();
     append(out, use.name());
-    append(out, labels);
+    append(out, labelsForOldLeader == null ? labels : labelsForOldLeader);
     append(out, types);
+    if (labelsForOldLeader != null) {
+      append(out, SUPERSEDED);
+      append(out, labels);
+    }
     if (isClosed) {
       append(out, CLOSED);
     }
@@ -288,6 +316,7 @@ public final class Policies {
         && types.equals(that.types)
         && isClosed == that.isClosed
         && Objects.equals(writeRules, that.writeRules)
+        && Objects.equals(labelsForOldLeader, that.labelsForOldLeader)
         && Objects.equals(mixed, that.mixed);
   }
 
