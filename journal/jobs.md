@@ -11,7 +11,7 @@ Three losses were still open: [a replaced run's last line](bugs/superseded-impor
 From feature level 11 a commit has a prefix, which holds its author and its steps for jobs. The prefix is copied into the block and enters the digest, so replicas, the archive and a recovery have the jobs by replay. A checkpoint has them in a register.
 It lies in the envelope, and so outside the hash that a retry must repeat.
 
-- **A refusal for a stale token is not remembered** under the commit's key. Otherwise a replaced run would use up the `seq` of a line that the new run has yet to send. Tokens never come back, so the refusal is final anyway. A refusal for a wrong position is remembered, since positions do catch up.
+- **A refusal for a stale token is not remembered** under the commit's key. Otherwise a replaced run would use up the `seq` of a line that the new run has yet to send. Tokens never come back, so the refusal is final anyway. A refusal for a wrong position is remembered, since positions do catch up. So is one that asked for no job, since [jobs end](bugs/refused-start-of-a-job-applies-later.md).
 - **A line with its own key still takes a second commit.** If its writer has sent it too, it gets that outcome, and its steps don't apply. The second commit sets the position whatever happened. A kill between the two is safe, where the receipt had a gap.
 - **Reservations are checked on plain changes.** The leader has turned statements into those by then, so one check covers both. A commit whose names include no reserved label skips the walk, and with no reservation the cost is one test of an empty set.
 - **The leader's forecast doesn't know of jobs.** It takes a stale commit to apply. The trail then differs, and a statement that relied on it is decided again, as after any wrong guess.

@@ -67,6 +67,29 @@ class JobsTest {
   }
 
   @Test
+  void aCommitThatAskedForNoJobStaysRefusedOnceTheJobHasEnded() {
+    start("a");
+    Commit once =
+        ADD.withRetryKey(new RetryKey("w", 1))
+            .withJobSteps(List.of(new JobStep.Check("j", Job.NO_TOKEN)));
+    assertStale(apply(once));
+    apply(steps(new JobStep.End("j")));
+    assertStale(apply(once));
+  }
+
+  @Test
+  void aGuardsRefusalIsFinalInACommitThatStartsItsOwnJob() {
+    Job job = new Job("j", "a", 0, List.of(), false, Map.of(), false);
+    Commit once =
+        new Commit(List.of(new Guard.Exists(SCAN, Map.of())), ADD.changes())
+            .withRetryKey(new RetryKey("w", 1))
+            .withJobSteps(List.of(new JobStep.Put(job), new JobStep.Check("j", "a")));
+    assertThat(apply(once)).isInstanceOf(Failure.class);
+    apply(Commit.of(new Change.Put(SCAN, Update.NONE)));
+    assertThat(apply(once)).isInstanceOf(Failure.class);
+  }
+
+  @Test
   void aReservedLabelRefusesEveryOtherWriterUntilTheJobEnds() {
     apply(Commit.of(new Change.Put(SCAN, Update.NONE), ADD.changes().getFirst()));
     start("a", "Scan");

@@ -69,9 +69,17 @@ public final class JobKeeper {
     }
   }
 
-  /** Whether the steps come from a run that doesn't hold its job. */
-  boolean areStale(List<JobStep> steps) {
-    return steps.stream().anyMatch(newest::hasOtherToken);
+  /**
+   * Whether steps were refused since their run has lost its job. That is final even if it is not
+   * remembered, since a token never comes back. A job's absence does, so that doesn't count.
+   */
+  boolean areStale(List<JobStep> steps, Failure failure) {
+    return JobStep.isRefusal(failure)
+        && steps.stream()
+            .anyMatch(step ->
+                step instanceof JobStep.Check check
+                    && !check.token().equals(Job.NO_TOKEN)
+                    && newest.hasOtherToken(step));
   }
 
   /** Takes each new revision, with the steps of its commit, which have been checked. */
