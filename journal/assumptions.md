@@ -89,6 +89,7 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | | the leader's forecast may take a stale commit to apply | the trail. `JobsTest.aStatementNeverSeesTheChangesOfAStaleCommit` |
 | | a token never comes back, so its refusal need not be remembered | the commands draw each at random |
 | Reserved labels | every write reaches the log as plain changes that name their vertices | `JobsTest.aReservedLabelRefusesEveryOtherWriterUntilTheJobEnds` and `aStageIsCheckedAsItApplies` |
+| [The proof that a copy has its null marks](bugs/follower-removes-your-own-edge.md) | what PostgreSQL wrote before the publication is as the copy found it | `FollowEdgesTest.theFirstBacklogOfACopyWithoutNullMarksRemovesNoEdgeOfTheUser` |
 
 ## Coverage and the test of writes
 

@@ -28,13 +28,21 @@ One case stayed at first: a client's only keyless edge on a `NULL` foreign key w
 
 A row of an earlier release's copy had no mark until its next update, which could still remove such an edge. So when release 0.10.0 adopts a bookmark, it reads those tables in an audit's snapshot, and writes the missing marks before it applies anything. In a full graph it stops and asks for room.
 
-The snapshot doesn't show what a key was before the backlog changed its row. Marking all such rows that are null by now would stop an ordinary upgrade at each key that has just become null. So they are marked only if the copy lacks a mark elsewhere, or has none at all.
-**A key that goes from null to a value in that first backlog still loses the edge.** The stream and the graph are those of a key that moved, and stopping for each of those would stop most upgrades.
+The snapshot doesn't show what a key was before the backlog changed its row. If it went from null to a value, the stream and the graph are those of a key that moved. So the follower stops, before it applies anything,
+if that backlog would remove a keyless edge of such a key, and goes on once the user has said that none is their own.
+
+No bookmark records the release that made its copy, so that would also stop every busy follower of 0.9.3 with such a mapping. Two proofs spare most of them. Both use the copy's publication, which is older than the copy:
+
+- The column has been `NOT NULL` since before the publication, by the `xmin` of its row in the catalog.
+- A null row whose `xmin` is older than the publication's has its mark. No update has written that mark, so the copy has. An interrupted takeover may have written it too, so the job notes the first marks that it adds.
+
+Finding any mark is no proof, though the first version of this fix took it for one: a follower of 0.9.2 marks each row that it writes to an older copy.
+The second proof assumes that no release before 0.9.2 has followed a later one's copy, and both that the publication is less than 2^32 transactions old.
 
 ## Test
 
 `FollowEdgesTest`: `anUpdateRemovesOnlyTheEdgeThatItsForeignKeyGave`, `theOldEdgeIsFoundForEveryTypeOfKey`, `aJoinRowTakesNoValueFromTheUsersParallelEdge`, `anEdgeThatNothingTellsFromItsOwnStopsIt` and `theUsersOnlyEdgeIsNotTakenForThatOfAKeyThatIsNull`.
-`aCopyWithoutNullMarksKeepsTheUsersOnlyEdge` and `anAdoptedCopyWithItsNullMarksFollowsAKeyThatBecameNull` cover the upgrade.
+`aCopyWithoutNullMarksKeepsTheUsersOnlyEdge`, `theFirstBacklogOfACopyWithoutNullMarksRemovesNoEdgeOfTheUser` and the four tests after it cover the upgrade.
 
 ## Cost
 

@@ -36,6 +36,8 @@ class FollowEdgesTest extends WithDatabase {
       INSERT INTO trucks VALUES (7, 0, 1), (8, 0, NULL);
       INSERT INTO visits VALUES (8, 2)\
       """;
+  private static final String LINK_UNMARKED =
+      "MATCH (t:trucks {id: 8}), (d:depots {id: 1}) REMOVE t._null_depot_id CREATE (t)-[:DEPOT]->(d)";
   private static final String ALL = "[[7, DEPOT, 1], [8, VISITS, 2]]";
 
   private static final String IS_WHOLE = "MATCH (b:AbreastFollower) RETURN b.lsn >= 0";
@@ -597,31 +599,76 @@ class FollowEdgesTest extends WithDatabase {
     assertThat(rows("MATCH (v) RETURN v")).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aCopyWithoutNullMarksKeepsTheUsersOnlyEdge(boolean isInBacklog) throws Exception {
+  @Test
+  void aCopyWithoutNullMarksKeepsTheUsersOnlyEdge() throws Exception {
     endAsAnEarlierRelease(followEdgesOnly());
-    write(
-        "MATCH (t:trucks {id: 8}), (d:depots {id: 1}) REMOVE t._null_depot_id CREATE (t)-[:DEPOT]->(d)");
-    String update = "UPDATE trucks SET km = 5";
-    if (isInBacklog) {
-      database.execute(update);
-    }
+    write(LINK_UNMARKED);
     Program follower = follow().awaitOutput("Following");
-    database.execute(update);
+    database.execute("UPDATE trucks SET km = 5");
     expectStop(follower, "though its foreign key was NULL");
     assertThat(rows(EDGES)).hasToString("[[7, DEPOT, 1], [8, DEPOT, 1]]");
   }
 
+  /** The new row's mark is one that a release from 0.9.2 on gives to an older copy. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE trucks SET km = 5",
+        "UPDATE trucks SET depot_id = 2 WHERE id = 8",
+        "UPDATE trucks SET depot_id = 2 WHERE id = 8; UPDATE trucks SET depot_id = 1",
+        "DELETE FROM trucks WHERE id = 9; UPDATE trucks SET depot_id = 2 WHERE id = 8; ALTER TABLE trucks ALTER depot_id SET NOT NULL"
+      })
+  void theFirstBacklogOfACopyWithoutNullMarksRemovesNoEdgeOfTheUser(String backlog)
+      throws Exception {
+    Program earlier = followEdgesOnly();
+    database.execute("INSERT INTO trucks VALUES (9, 0, NULL)");
+    awaitRows(earlier, "MATCH (t:trucks {id: 9}) RETURN t._null_depot_id", "[[true]]");
+    endAsAnEarlierRelease(earlier);
+    write(LINK_UNMARKED);
+    database.execute(backlog);
+    expectStop(follow(), "(1 of the type DEPOT), such as [\"trucks\",8] to [\"depots\",1]");
+    assertThat(rows(EDGES)).hasToString("[[7, DEPOT, 1], [8, DEPOT, 1]]");
+  }
+
   @Test
-  void anAdoptedCopyWithItsNullMarksFollowsAKeyThatBecameNull() throws Exception {
+  void aKeyThatMovesInTheFirstBacklogIsFollowedOnTheUsersWord() throws Exception {
     endAsAnEarlierRelease(followEdgesOnly());
     database.execute("UPDATE trucks SET depot_id = nullif(id - 7, 0)");
+    Program stopped = follow();
+    expectStop(stopped, "such as [\"trucks\",7]");
+    commitAsAdvised(stopped);
     awaitRows(follow(), EDGES, "[[8, DEPOT, 1]]");
   }
 
-  private Program followEdgesOnly() throws Exception {
+  @Test
+  void marksThatATakeoverHasAddedProveNothingOfTheCopy() throws Exception {
+    endAsAnEarlierRelease(followEdgesOnly());
+    write("MATCH (b:AbreastFollower) SET b.added_marks = true");
+    database.execute("UPDATE trucks SET depot_id = 2 WHERE id = 7");
+    expectStop(follow(), "such as [\"trucks\",7]");
+  }
+
+  @Test
+  void anAdoptedCopyWithItsNullMarksFollowsAKeyThatBecameNull() throws Exception {
+    endAsAnEarlierRelease(followEdgesOnly("INSERT INTO trucks VALUES (9, 0, NULL)"));
+    database.execute("UPDATE trucks SET depot_id = nullif(id - 7, 0) WHERE id < 9");
+    awaitRows(follow(), EDGES, "[[8, DEPOT, 1]]");
+  }
+
+  @Test
+  void anAdoptedCopyFollowsAKeyThatWasNeverNull() throws Exception {
+    endAsAnEarlierRelease(
+        followEdgesOnly(
+            "UPDATE trucks SET depot_id = 1", "ALTER TABLE trucks ALTER depot_id SET NOT NULL"));
+    database.execute("UPDATE trucks SET depot_id = 2");
+    awaitRows(follow(), EDGES, "[[7, DEPOT, 2], [8, DEPOT, 2]]");
+  }
+
+  private Program followEdgesOnly(String... beforeCopy) throws Exception {
     database.execute(FLEET);
+    for (String statement : beforeCopy) {
+      database.execute(statement);
+    }
     Path mapping =
         Files.writeString(
             shell.folder.resolve("edges.json"),

@@ -179,8 +179,19 @@ final class Audit implements RowChanges {
         .toList();
   }
 
-  /** After the audit: gives the {@link NullMarks} that the graph lacks, a page at a time. */
-  void markNulls(Consumer<List<Change>> out) throws SQLException {
+  /**
+   * After the audit: gives the {@link NullMarks} that the graph lacks, a page at a time.
+   *
+   * @throws CannotFollow if the backlog removes {@link DoubtedEdges} without the user's word
+   */
+  void markNulls(Bookmark bookmark, Consumer<List<Change>> out) throws SQLException {
+    if (!bookmark.mayUnlink()) {
+      DoubtedEdges doubted = new DoubtedEdges(connection, slot.name, graph);
+      for (Table table : unmarked) {
+        doubted.find(table, requireNonNull(streamed.get(table)));
+      }
+      doubted.requireNone(bookmark.hasAddedMarks() ? List.of() : unmarked);
+    }
     for (Table table : unmarked) {
       new NullMarks(table, graph, out).write(connection, requireNonNull(streamed.get(table)));
     }

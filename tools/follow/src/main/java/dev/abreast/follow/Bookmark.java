@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  *     truncate may remove all that the graph has at this position
  * @param mayLackNullMarks whether a release before 0.9.2 may have made the copy, and {@link
  *     NullMarks} has yet to look
+ * @param hasAddedMarks whether that has begun to write some, so that they prove nothing of the copy
+ * @param mayUnlink whether the user has said that no {@link DoubtedEdges} are their own
  */
 record Bookmark(
     String token,
@@ -43,11 +45,15 @@ record Bookmark(
     List<Long> rows,
     boolean hasUsersVertices,
     List<Long> mayTruncate,
-    boolean mayLackNullMarks) {
+    boolean mayLackNullMarks,
+    boolean hasAddedMarks,
+    boolean mayUnlink) {
   static final String JOB_PREFIX = "follow-";
   static final String UNMARKED = "unmarked";
   static final String USERS_VERTICES = "own_vertices";
   static final String MAY_TRUNCATE = "may_truncate";
+  static final String ADDED_MARKS = "added_marks";
+  static final String MAY_UNLINK = "may_unlink";
 
   /** The same for a copy that has yet to be followed. */
   Bookmark(
@@ -73,6 +79,8 @@ record Bookmark(
         rows,
         false,
         List.of(),
+        false,
+        false,
         false);
   }
 
@@ -102,7 +110,9 @@ record Bookmark(
           numbersAt(lsn, properties.get("rows")),
           properties.get(USERS_VERTICES) instanceof Boolean hasOwn && hasOwn,
           numbersAt(lsn, properties.get(MAY_TRUNCATE)),
-          properties.containsKey(UNMARKED));
+          properties.containsKey(UNMARKED),
+          properties.containsKey(ADDED_MARKS),
+          properties.get(MAY_UNLINK) instanceof Boolean hasNone && hasNone);
     }
     throw new CannotFollow(
         "a follower's record has been changed; delete its "
@@ -194,6 +204,8 @@ record Bookmark(
     entries.put(USERS_VERTICES, hasUsersVertices);
     entries.put(MAY_TRUNCATE, numbersProperty(place, mayTruncate));
     entries.put(UNMARKED, mayLackNullMarks ? true : null);
+    entries.put(ADDED_MARKS, hasAddedMarks ? true : null);
+    entries.put(MAY_UNLINK, mayUnlink ? true : null);
     List<String> reserved = hasCopy() ? List.of() : labels;
     return new JobStep.Put(
         new Job(

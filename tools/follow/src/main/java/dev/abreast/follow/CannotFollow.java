@@ -71,6 +71,12 @@ public final class CannotFollow extends RuntimeException {
                 commandToSet(follower, Bookmark.MAY_TRUNCATE, word)));
   }
 
+  static CannotFollow removesDoubtedEdges(String counts, String examples, String follower) {
+    return new CannotFollow(
+        "the backlog would remove edges with no key (%s), such as %s. A release before 0.9.2 may have made this copy, and then nothing shows whether a foreign key gave them. If you have such edges of your own, give them a key. Then say so and run again: %s"
+            .formatted(counts, examples, commandToSet(follower, Bookmark.MAY_UNLINK, true)));
+  }
+
   private static String dataOf(Table table) {
     Table.Reference link = table.link;
     return link == null

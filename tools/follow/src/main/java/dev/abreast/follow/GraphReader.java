@@ -198,14 +198,6 @@ final class GraphReader {
     return !rows(anyVertex(label), Map.of()).isEmpty();
   }
 
-  /** Whether a vertex of a label has one of these properties. */
-  boolean hasAnyOf(String label, List<String> properties) {
-    String query =
-        "MATCH (v:%s) WHERE any(name IN $names WHERE v[name] IS NOT NULL) RETURN v.id LIMIT 1"
-            .formatted(quoted(label));
-    return !rows(patient, query, Map.of("names", properties)).isEmpty();
-  }
-
   /** A query that has a row if a vertex has this label. */
   static String anyVertex(String label) {
     return "MATCH (v:%s) RETURN v.id LIMIT 1".formatted(quoted(label));

@@ -19,9 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Gives the rows of one table the {@linkplain Table#nullMarksOf marks} that a release before 0.9.2
  * did not write. Without its mark, a client's edge at a row would pass for the row's own.
  *
- * <p>A row that the backlog leaves alone is at the graph's place as it is in the snapshot. Nothing
- * shows what the key of another was. If that is null by now, it is taken to have been null, unless
- * the copy proves to have its marks. So {@link OldEdges} stops where it can't tell.
+ * <p>A row that the backlog leaves alone is at the graph's place as it is in the snapshot. Another
+ * gets its marks with its update, and nothing shows what its key was: see {@link DoubtedEdges}.
  */
 final class NullMarks {
   private final Table table;
@@ -31,9 +30,6 @@ final class NullMarks {
 
   /** By their rows' keys, the marks that are due. */
   private final Map<Object, List<String>> page = new LinkedHashMap<>();
-
-  private boolean hasFoundAny;
-  private boolean hasMissedAny;
 
   NullMarks(Table table, GraphReader graph, Consumer<List<Change>> out) {
     this.table = table;
@@ -47,7 +43,6 @@ final class NullMarks {
     if (backlog.isTruncated()) {
       return;
     }
-    Map<Object, List<String>> inDoubt = new HashMap<>();
     Rows.read(
         connection,
         table,
@@ -58,22 +53,11 @@ final class NullMarks {
                   .map(Map.Entry::getValue)
                   .toList();
           Object key = table.key(row);
-          StreamedRows.Row sent = backlog.get(key);
-          if (due.isEmpty()) {
-            return;
-          }
-          if (sent == null) {
+          if (!due.isEmpty() && backlog.get(key) == null) {
             add(key, due);
-          } else if (key.equals(sent.origin())) {
-            inDoubt.put(key, due);
           }
         });
     flush();
-    if (!inDoubt.isEmpty()
-        && (hasMissedAny || !(hasFoundAny || graph.hasAnyOf(table.start.label(), names)))) {
-      inDoubt.forEach(this::add);
-      flush();
-    }
   }
 
   private void add(Object key, List<String> due) {
@@ -92,10 +76,7 @@ final class NullMarks {
           requireNonNull(page.get(key)).stream()
               .filter(name -> !stored.containsKey(name))
               .forEach(name -> missing.put(name, true));
-          if (missing.isEmpty()) {
-            hasFoundAny = true;
-          } else {
-            hasMissedAny = true;
+          if (!missing.isEmpty()) {
             puts.add(new Change.Put((VertexId) key, new Update(missing, Map.of(), false, true)));
           }
         });

@@ -87,6 +87,15 @@ final class Rows {
     }
   }
 
+  /** Any row that meets a condition, or null. */
+  static @Nullable Object @Nullable [] first(Connection connection, Table table, String condition)
+      throws SQLException {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    String first = "(tableoid, ctid) = (SELECT tableoid, ctid FROM %s LIMIT 1)";
+    copy(connection, table, List.of(first.formatted(source(table, List.of(condition)))), rows::add);
+    return rows.isEmpty() ? null : rows.getFirst();
+  }
+
   /** The rows that have these texts at these places. */
   static List<@Nullable Object[]> matching(
       Connection connection, Table table, Map<Integer, String> texts) throws SQLException {

@@ -21,9 +21,10 @@ final class StreamedRows {
    * A row as the stream left it.
    *
    * @param origin the key that it had before, or null if the graph can't have it
+   * @param hasMovedAgain whether an update after its first has changed a foreign key
    */
   @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
-  record Row(int[] digests, @Nullable Object origin) {
+  record Row(int[] digests, @Nullable Object origin, boolean hasMovedAgain) {
     /** A large value is not, if each update left it alone. */
     boolean isSent(int place) {
       return digests[place] != UNSENT;
@@ -52,7 +53,7 @@ final class StreamedRows {
   }
 
   void insert(@Nullable Object[] values) {
-    add(table.key(values), new Row(digests(values, null), null));
+    add(table.key(values), new Row(digests(values, null), null, false));
   }
 
   void update(@Nullable Object @Nullable [] old, @Nullable Object[] values) {
@@ -61,8 +62,16 @@ final class StreamedRows {
     Object oldKey = old == null ? key : table.key(old);
     Row earlier = get(oldKey);
     Object origin = earlier != null ? earlier.origin() : isTruncated || has(oldKey) ? null : oldKey;
+    boolean hasMovedAgain = earlier != null && (earlier.hasMovedAgain() || moves(earlier, values));
     put(oldKey, null);
-    add(key, new Row(digests(values, earlier), origin));
+    add(key, new Row(digests(values, earlier), origin, hasMovedAgain));
+  }
+
+  private boolean moves(Row row, @Nullable Object[] values) {
+    return table.references.stream()
+        .flatMap(reference -> reference.to().parts().stream())
+        .map(Table.KeyPart::place)
+        .anyMatch(place -> !Table.isUnchanged(values[place]) && row.differs(values, place));
   }
 
   void delete(@Nullable Object[] old) {

@@ -129,7 +129,8 @@ final class Streams {
               .toList();
       if ((watch.hasDoubts() && place.lsn() >= auditedLsn) || !unmarked.isEmpty()) {
         Map<String, @Nullable Object> news = new HashMap<>(watch.newsAfterAudit());
-        news.put(Bookmark.UNMARKED, null);
+        List.of(Bookmark.UNMARKED, Bookmark.ADDED_MARKS, Bookmark.MAY_UNLINK)
+            .forEach(entry -> news.put(entry, null));
         try (Connection reading = sessions.open()) {
           Audit audit = new Audit(reading, slot, watch, decoder, graph, schema.tables, unmarked);
           auditedLsn = audit.run(stream);
@@ -144,10 +145,12 @@ final class Streams {
           if (audit.doubtsEarlierStates()) {
             news.putAll(Bookmark.keepWhole(decoder.place().lsn()));
           }
-          audit.markNulls(marks -> {
-            marks.forEach(sender);
-            sender.finish(place, Map.of());
-          });
+          audit.markNulls(
+              bookmark,
+              marks -> {
+                marks.forEach(sender);
+                sender.finish(place, Map.of(Bookmark.ADDED_MARKS, true));
+              });
         } catch (CannotFollow stop) {
           ownBookmark(); // The graph says nothing if another follower has gone on meanwhile.
           throw stop;
