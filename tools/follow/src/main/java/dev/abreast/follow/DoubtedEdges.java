@@ -24,21 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class DoubtedEdges {
   private static final int MOST_SHOWN = 3;
 
-  /** An age is negative past 2^31 transactions, and then proves nothing. */
-  private static final String AGE_OF_COPY =
-      "(SELECT age(xmin) FROM pg_publication WHERE pubname = '%s' AND age(xmin) > 0)";
-
-  /** From PostgreSQL 18 on, {@code NOT NULL} has a constraint, which may be validated later. */
-  private static final String WAS_NEVER_NULL =
-      """
-      SELECT 1 FROM pg_attribute a
-      WHERE attrelid = ?::oid AND attname = ?::name AND attnotnull AND age(a.xmin) > %1$s
-        AND NOT EXISTS (
-          SELECT FROM pg_constraint k
-          WHERE conrelid = attrelid AND contype = 'n' AND attnum = ANY (conkey)
-            AND NOT (convalidated AND age(k.xmin) > %1$s))\
-      """;
-
   private final Connection connection;
   private final GraphReader graph;
   private final String follower;
@@ -55,7 +40,10 @@ final class DoubtedEdges {
     this.connection = connection;
     this.graph = graph;
     this.follower = follower;
-    ageOfCopy = AGE_OF_COPY.formatted(follower);
+    // An age is negative past 2^31 transactions, and then proves nothing.
+    ageOfCopy =
+        "(SELECT age(xmin) FROM pg_publication WHERE pubname = '%s' AND age(xmin) > 0)"
+            .formatted(follower);
   }
 
   /** Whether a row of this table has a mark that only the copy itself can have written. */
@@ -103,11 +91,20 @@ final class DoubtedEdges {
   }
 
   private boolean mayHaveBeenNull(Table table, Reference reference) throws SQLException {
+    // From PostgreSQL 18 on, NOT NULL has a constraint, which may be validated later.
+    String wasNeverNull =
+        """
+        SELECT 1 FROM pg_attribute a
+        WHERE attrelid = ?::oid AND attname = ?::name AND attnotnull AND age(a.xmin) > %1$s
+          AND NOT EXISTS (
+            SELECT FROM pg_constraint k
+            WHERE conrelid = attrelid AND contype = 'n' AND attnum = ANY (conkey)
+              AND NOT (convalidated AND age(k.xmin) > %1$s))\
+        """
+            .formatted(ageOfCopy);
     for (int place : table.nullMarksOf(reference.to()).keySet()) {
       String column = table.columns.get(place).name();
-      if (Postgres.texts(
-              connection, WAS_NEVER_NULL.formatted(ageOfCopy), table.relation.oid(), column)
-          .isEmpty()) {
+      if (Postgres.texts(connection, wasNeverNull, table.relation.oid(), column).isEmpty()) {
         return true;
       }
     }

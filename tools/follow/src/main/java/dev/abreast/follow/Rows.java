@@ -91,8 +91,10 @@ final class Rows {
   static @Nullable Object @Nullable [] first(Connection connection, Table table, String condition)
       throws SQLException {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    String first = "(tableoid, ctid) = (SELECT tableoid, ctid FROM %s LIMIT 1)";
-    copy(connection, table, List.of(first.formatted(source(table, List.of(condition)))), rows::add);
+    String isFirst =
+        "(tableoid, ctid) = (SELECT tableoid, ctid FROM %s LIMIT 1)"
+            .formatted(source(table, List.of(condition)));
+    copy(connection, table, List.of(isFirst), rows::add);
     return rows.isEmpty() ? null : rows.getFirst();
   }
 
