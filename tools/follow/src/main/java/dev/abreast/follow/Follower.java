@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -141,9 +142,10 @@ public final class Follower {
   private String attempt(Sessions sessions) throws SQLException, InterruptedException {
     Slot slot = new Slot(options.name(), sessions.main);
     boolean isAlone = slot.take();
-    boolean isHalfLoaded = graph.isHalfLoaded();
+    // Even a node that keeps no jobs answers this, so the follower then waits for its upgrade.
+    client.query(Map.of()).join();
     hasReachedBoth = true;
-    if (isHalfLoaded) {
+    if (graph.isHalfLoaded()) {
       return "a restore or the import of an export has not finished. If it has stopped, run it again";
     }
     String rival = "another follower named " + options.name() + " is at work";
