@@ -32,3 +32,8 @@ A search that lacks an index keeps the general limit until the node has built it
 
 `ListedPathsTest.aSearchTakesWorkInProportionToTheListing` and `aViewThatHasGrownSinceItOpenedSearchesAsFarAsARead` check both halves.
 The price is that a query whose search is dear now shows the error, with its doubt, where a search of millions of steps might have given rows.
+
+## What the budget left open
+A tester, a model, showed that a group and a read can differ near the budget, and that a group keeps its error after the search has become cheap. That was so at the general limit too, but now takes only some thousands of edges.
+The cause is the searched plan of a chain that must avoid another hop: it starts from all of that hop's edges, which the listing neither reads nor watches.
+A second, searched copy of the chain with no such test, whose failing steps count as passed, would let the plan start from the chain's own end. The view could then search again whenever its listing changes. We have not built that.
