@@ -20,7 +20,7 @@ Nothing limited writes either: `SET l += $patch` moved a load into another tenan
 The leader tests the graphs before and after the whole commit, and no state between them. A test at each change would refuse `CREATE (d:Doc) CREATE (u)-[:OWNS]->(d)`.
 
 The conditions travel as the commit's last statement. That needed no new layout, makes a write with only plain changes one that the leader decides, and puts all plain changes before the test.
-The test of the earlier graph drops the draft's layer of changes and reads on through the same draft, so both tests join the footprint with no new code there.
+The test of the earlier graph sets aside the draft's layer of changes and reads on through the same draft, so both tests join the footprint with no new code there.
 Testing an element when it is first touched would have been wrong, since earlier changes of the commit may have altered the path that its policy follows.
 
 | Question | Choice |
@@ -29,6 +29,7 @@ Testing an element when it is first touched would have been wrong, since earlier
 | Are constant changes tested? | Yes. A console chooses when to call them, and "no console changes a hidden value" should have no exception |
 | Are an edge's ends tested? | Only the ends of an edge that is linked, and only against losing a condition that they passed. Our first version tested no ends, so relinking a document gave it to another tenant. Requiring `writable` of both ends would refuse parking a load at a read-only depot. Testing the ends of deleted edges would refuse leaving a group |
 | May an edge vouch for itself? | Only if one of its ends is new, [as for a first owner](bugs/edge-granted-its-own-right.md) |
+| Does a commit see what its own changes grant? | Only [elements that it has created](bugs/write-revealed-hidden-rows.md) |
 | How is an older policy told from a new one? | It has no `writable`. A new one stores `"writable": "visible"` and not a copy of the condition, or an edit to a listing's `visible` would leave the old condition in force for writes |
 | Which form does `define` store? | It offers the new form, and the old only if the log refuses that and the node is at the level of an older release. Without the second test, a new cluster that rose between the two attempts would get a policy that checks nothing |
 

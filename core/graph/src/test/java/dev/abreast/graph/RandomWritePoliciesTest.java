@@ -9,14 +9,17 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
+import dev.abreast.model.Rows;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveGraph;
 import dev.abreast.oracle.RandomCommits;
 import dev.abreast.oracle.RandomPolicies;
 import dev.abreast.oracle.Seeds;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,19 @@ final class RandomWritePoliciesTest {
           "MATCH (v:%s {id: $i})-[e]-(), (w:%s {id: $j}) DELETE e MERGE (v)-[f:S]->(w) SET f.stamp = $stamp",
           "MATCH (:%s {id: $i})<-[e]-(:%s) DELETE e");
 
+  /** None can fail, and together they come to an element in each way that a pattern can. */
+  private static final List<String> READS =
+      List.of(
+          "MATCH (a) RETURN elementId(a)",
+          "MATCH (a:%s) RETURN elementId(a)",
+          "MATCH (a:%s {n: $j}) RETURN elementId(a)",
+          "MATCH (a:%s) WITH elementId(a) AS x ORDER BY x LIMIT 1 RETURN x",
+          "MATCH (a:%s) RETURN COUNT { (a)--() }",
+          "MATCH ()-[a]->() RETURN elementId(a)",
+          "MATCH (:%s)-[a:R]-(:%s) RETURN elementId(a)",
+          "MATCH (:%s)-[*1..2]->(a) RETURN elementId(a)",
+          "MATCH p = shortestPath((a:%s {id: $i})-[*]-(b:%s)) WHERE a <> b RETURN length(p)");
+
   private int allowed;
   private int refused;
   private long secondRuns;
@@ -64,6 +80,73 @@ final class RandomWritePoliciesTest {
     }
     assertThat(List.of((long) allowed, (long) refused, secondRuns))
         .allMatch(count -> count > 3L * seeds.length);
+  }
+
+  @Test
+  void aStatementSeesNothingStoredThatWasHiddenBeforeItsCommit() {
+    long[] seeds = Seeds.of(60).toArray();
+    long withheld = 0;
+    for (long seed : seeds) {
+      var random = new SplittableRandom(seed);
+      var policies = new RandomPolicies(seed);
+      var plain = new RandomCommits(seed).withSeveralLabels();
+      try (var store = new Statements()) {
+        for (int round = 0; round < 2 * BATCHES; round++) {
+          if (round % 5 == 0) {
+            store.commit(plain.population(store.leader.nowMillis));
+          }
+          withheld += withholdsWhatItReveals(store, policies, random, seed) ? 1 : 0;
+        }
+      }
+    }
+    assertThat(withheld).isGreaterThan(seeds.length / 10);
+  }
+
+  /** Commits some writes and then each read, which may be in one statement with the last write. */
+  private static boolean withholdsWhatItReveals(
+      Statements store, RandomPolicies policies, SplittableRandom random, long seed) {
+    Map<String, Object> params =
+        Map.of("i", random.nextLong(3), "j", random.nextLong(4), "stamp", 1L);
+    List<String> reads = READS.stream().map(each -> withLabels(each, random)).toList();
+    List<String> texts = new ArrayList<>(reads);
+    Collections.shuffle(texts, random);
+    reads = List.copyOf(texts);
+    if (random.nextBoolean()) {
+      texts.set(0, nextStatement(random) + " WITH count(*) AS done " + texts.getFirst());
+    }
+    for (int left = 1 + random.nextInt(6); left > 0; left--) {
+      texts.addFirst(nextStatement(random));
+    }
+    List<Change> changes = new ArrayList<>();
+    for (String text : texts) {
+      Member statement = RandomPolicies.withClaims(new Member(text, params));
+      changes.add(new Change.Cypher(policies.policies.applyTo(statement, policies.use)));
+    }
+    NaiveGraph before = contents(store.leader.graph);
+    Outcome outcome = store.commit(new Commit(List.of(), changes));
+    if (outcome instanceof Failure failure) {
+      assertThat(failure.code()).as("seed %d: %s", seed, failure).isEqualTo(ErrorCode.QUERY_FAILED);
+      return false;
+    }
+    NaiveGraph after = contents(store.leader.graph);
+    NaiveGraph seen = policies.visiblePart(before, after);
+    List<Rows> results = ((Committed) outcome).results();
+    for (int i = 0; i < reads.size(); i++) {
+      var expected = (Rows) NaiveEvaluator.evaluate(new Member(reads.get(i), params), seen);
+      assertThat(results.get(results.size() - reads.size() + i).rows())
+          .as("seed %d: %s in %s under %s", seed, reads.get(i), texts, policies)
+          .containsExactlyInAnyOrderElementsOf(expected.rows());
+    }
+    return !seen.equals(policies.visiblePart(after));
+  }
+
+  private static String nextStatement(SplittableRandom random) {
+    return withLabels(STATEMENTS.get(random.nextInt(STATEMENTS.size())), random);
+  }
+
+  private static String withLabels(String text, SplittableRandom random) {
+    List<String> labels = List.of("A", "B", "C");
+    return text.formatted(labels.get(random.nextInt(3)), labels.get(random.nextInt(3)));
   }
 
   private static NaiveGraph contents(Graph graph) {
@@ -124,17 +207,13 @@ final class RandomWritePoliciesTest {
         plain.next(known).changes().forEach(change -> changes.add(stamped(change)));
       }
       while (changes.isEmpty() || random.nextInt(5) == 0) {
-        String text = STATEMENTS.get(random.nextInt(STATEMENTS.size())).formatted(label(), label());
+        String text = nextStatement(random);
         var statement =
             new Member(
                 text, Map.of("i", random.nextLong(3), "j", random.nextLong(4), "stamp", stamp));
         changes.add(random.nextInt(changes.size() + 1), new Change.Cypher(statement));
       }
       return new Commit(List.of(), changes);
-    }
-
-    private String label() {
-      return List.of("A", "B", "C").get(random.nextInt(3));
     }
 
     private Change stamped(Change change) {

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a console's commit writes must pass the policies' conditions, before it and after it. */
 final class WritePoliciesTest {
@@ -47,6 +48,15 @@ final class WritePoliciesTest {
               new Definition.Policy(false, "Depot", "(this)<-[:SEES]-(:User {id: $auth.sub})")
                   .restated(),
               new Definition.Policy(false, "Zone", "true", "EXISTS { (:Key {code: this.code}) }"),
+              new Definition.Policy(
+                      false, "Bill", "EXISTS { (:Load {owner: $auth.sub, firm: this.firm}) }")
+                  .restated(),
+              new Definition.Policy(
+                      false,
+                      "Memo",
+                      "this.owner = $auth.sub OR EXISTS { (:Load {owner: $auth.sub, firm: 'acme'}) }")
+                  .restated(),
+              new Definition.Policy(true, "NOTES", "startNode(this).firm = 'acme'").restated(),
               new Definition.Policy(false, "Team", "true").restated(),
               new Definition.Policy(true, "IN", "true", JOINS),
               new Definition.Policy(
@@ -160,6 +170,46 @@ final class WritePoliciesTest {
     assertThat(store.commit(asAnn(statement("MATCH (z:Zone) SET z.n = 1"))))
         .isInstanceOf(Committed.class);
     assertRefusedFor("Zone", store.commit(asAnn(statement("MATCH (z:Zone) SET z.code = -1"))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (x:Bill)",
+        "MATCH (x:Bill {id: 1})",
+        "MATCH (x:Memo {sum: 555})",
+        "MATCH (x {sum: 555})",
+        "MATCH ()-[x:NOTES]->()"
+      })
+  void aCommitSeesNothingStoredByItsOwnChanges(String match) {
+    store.run(
+        """
+        MATCH (l:Load {id: 1})
+        CREATE (:Bill {id: 1, firm: 'acme', sum: 555}), (:Memo {sum: 555}), (l)-[:NOTES {sum: 555}]->(l)
+        """);
+    String patch = "MATCH (l:Load {id: 1}) SET l.firm = 'acme' ";
+    Change undo = statement("MATCH (l:Load {id: 1}) REMOVE l.firm");
+    String read = match + " RETURN x.sum";
+
+    for (Commit commit :
+        List.of(
+            asAnn(statement(patch), statement(read), undo),
+            asAnn(statement(patch), statement(match + " WHERE x.sum / 0 > 1 RETURN 1"), undo),
+            asAnn(statement(patch + "WITH l " + read)))) {
+      assertThat(Statements.column(store.commit(commit))).isEmpty();
+    }
+    assertThat(Statements.column(store.commit(asAnn(statement(read))))).contains(555L);
+  }
+
+  @Test
+  void aCommitSeesWhatItHasCreatedAndLinked() {
+    Outcome outcome =
+        store.commit(
+            asAnn(
+                statement("MATCH (u:User {id: 'ann'}) CREATE (u)-[:SEES]->(:Depot {id: 2})"),
+                statement("MATCH (d:Depot) RETURN d.id ORDER BY d.id")));
+
+    assertThat(Statements.column(outcome)).containsExactly(1L, 2L);
   }
 
   private static void assertRefusedFor(String name, Outcome outcome) {

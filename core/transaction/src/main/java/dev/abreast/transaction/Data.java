@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -267,11 +268,11 @@ public interface Data {
   int write(Change change, boolean creates);
 
   /**
-   * From now on it gives the graph that the commit began on. The commit keeps its changes, depends
-   * on what is read then too, and makes no more.
+   * Gives the graph that the commit began on, while some reads run. The commit depends on those
+   * too.
    */
-  default void rewind() {
-    throw new UnsupportedOperationException("only the newest edition checks writes");
+  default <T> T withoutChanges(Supplier<T> reads) {
+    throw new UnsupportedOperationException("only the newest edition reads the earlier graph");
   }
 
   /** The vertex that the last change has created. */

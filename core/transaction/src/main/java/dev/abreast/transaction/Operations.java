@@ -66,6 +66,14 @@ final class Operations {
     if (function == ScalarFunction.IS_NEW) {
       return requireNonNull(run.creations).has(arguments[0].eval(run, row));
     }
+    if (function == ScalarFunction.HELD_BEFORE) {
+      return !run.transaction.hasChanges()
+          || run.earlierPolicies()
+              .held(
+                  (Entity) requireNonNull(arguments[0].eval(run, row)),
+                  (String) requireNonNull(arguments[1].eval(run, row)),
+                  (String) requireNonNull(arguments[2].eval(run, row)));
+    }
     @Nullable Object[] values = new Object[arguments.length];
     for (int i = 0; i < values.length; i++) {
       values[i] = arguments[i].eval(run, row);

@@ -7,6 +7,7 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PolicyKey;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Quantifier;
+import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +120,10 @@ final class PolicyShape {
   }
 
   private @Nullable List<Alternative> alternativesOf(Expr test) {
+    if (test instanceof Expr.Call(var function, _) && function == ScalarFunction.HELD_BEFORE) {
+      // It rejects nothing until the commit changes what a gate reads, and each row still gets it.
+      return List.of(Alternative.ANY);
+    }
     if (Parts.freeVariables(test).isEmpty()) {
       return List.of(new Alternative(List.of(test), Map.of()));
     }

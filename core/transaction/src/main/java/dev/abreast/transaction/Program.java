@@ -1,10 +1,12 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entity;
+import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
 import java.util.EnumSet;
@@ -123,9 +125,21 @@ public final class Program {
     return ending.rowsFor(run, new Row(query.slots()));
   }
 
-  /** For a policy's condition: whether it holds for a vertex or an edge. */
+  static Program ofCondition(String text, boolean isOfEdges) {
+    return new Program(
+        new WritingQuery(Policies.parse(text, isOfEdges), List.of()), Edition.NEWEST);
+  }
+
+  /**
+   * For a policy's condition: whether it holds for a vertex or an edge. One that fails does not,
+   * and its error could quote a hidden value.
+   */
   boolean accepts(Run run, Entity element) {
-    return !ending.rowsFor(run, new Row(query.slots()).set(0, element)).isEmpty();
+    try {
+      return !ending.rowsFor(run, new Row(query.slots()).set(0, element)).isEmpty();
+    } catch (QueryError _) {
+      return false;
+    }
   }
 
   /** Whether it has any rows. */

@@ -129,6 +129,12 @@ final class Reader implements GraphReader {
     return key == null ? null : data.find(new VertexId(label, key));
   }
 
+  @Nullable Edge find(EdgeId id) {
+    Vertex from = find(id.from().label(), id.from().id());
+    Vertex to = find(id.to().label(), id.to().id());
+    return from == null || to == null ? null : data.find(from, id.type(), to, id.key());
+  }
+
   /** The id that equals a value, or null if none can. */
   static @Nullable Object asId(@Nullable Object value) {
     if (value instanceof Double real && Logic.accepts(Equality.equal(real, real.longValue()))) {

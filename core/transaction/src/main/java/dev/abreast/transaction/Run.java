@@ -29,16 +29,26 @@ final class Run {
   /** The least error of the clause that is running. */
   @Nullable QueryError least;
 
+  private final Map<String, @Nullable Object> parameters;
   private @Nullable Map<String, @Nullable Regex> regexes;
+  private @Nullable EarlierPolicies earlierPolicies;
 
   Run(Program program, Map<String, @Nullable Object> parameters, Transaction transaction) {
     this.program = program;
+    this.parameters = parameters;
     this.transaction = transaction;
     reader = transaction.reader;
     budget = transaction.budget;
     edition = transaction.edition;
     arguments = program.query.arguments(parameters).toArray();
     creations = parameters.containsKey(Policies.PARAMETER) ? new Creations(reader, budget) : null;
+  }
+
+  EarlierPolicies earlierPolicies() {
+    if (earlierPolicies == null) {
+      earlierPolicies = new EarlierPolicies(transaction, parameters);
+    }
+    return earlierPolicies;
   }
 
   void note(@Nullable QueryError error) {

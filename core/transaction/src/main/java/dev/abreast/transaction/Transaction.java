@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,9 @@ public final class Transaction {
 
   /** Null unless a statement that was prepared stands for one. */
   private @Nullable WriteCheck writeCheck;
+
+  private boolean hasChanges;
+  private @Nullable Transaction earlier;
 
   /**
    * @param newStem gives a number that no other commit has, for the ids that this one makes up
@@ -135,20 +139,22 @@ public final class Transaction {
     return writeCheck != null;
   }
 
-  /**
-   * One that reads the graph as it was before this commit, within the same budget. This one must
-   * not be used afterwards.
-   */
-  Transaction rewound(List<Program> programs) {
-    data.rewind();
-    var before = new Transaction(data, budget, newStem, clockMillis, newUuid, edition);
-    before.racing = racing;
-    before.reader.onWanted = reader.onWanted;
-    programs.forEach(program -> before.followIndexes(program, _ -> {}));
-    return before;
+  boolean hasChanges() {
+    return hasChanges;
   }
 
-  private void followIndexes(Program program, Consumer<Data.Index> indexes) {
+  /** Lends out one that reads the graph as it was before this commit, within the same budget. */
+  <T> T readEarlier(Function<Transaction, T> reads) {
+    if (earlier == null) {
+      earlier = new Transaction(data, budget, newStem, clockMillis, newUuid, edition);
+      earlier.racing = racing;
+      earlier.reader.onWanted = reader.onWanted;
+    }
+    Transaction lent = earlier;
+    return data.withoutChanges(() -> reads.apply(lent));
+  }
+
+  void followIndexes(Program program, Consumer<Data.Index> indexes) {
     for (int i = 0; i < program.indexes.size(); i++) {
       indexes.accept(program.indexes.get(i));
       reader.follow(program.indexes.get(i));
@@ -270,6 +276,7 @@ public final class Transaction {
   }
 
   private void follow(Change change) {
+    hasChanges = true;
     if (change instanceof Change.Put put) {
       reader.wrote(put);
     }

@@ -3,13 +3,10 @@ package dev.abreast.transaction;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.Policies;
-import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.syntax.Literals;
-import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entity;
-import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Cache;
 import dev.abreast.model.Change;
@@ -123,8 +120,7 @@ final class WriteCheck {
     Map<String, Program> programs = new TreeMap<>();
     conditions.forEach((name, text) -> {
       if (!text.equals(Definition.Policy.PUBLIC)) {
-        var checked = new WritingQuery(Policies.parse(text, isOfEdges), List.of());
-        programs.put(name, new Program(checked, Edition.NEWEST));
+        programs.put(name, Program.ofCondition(text, isOfEdges));
       }
     });
     return programs;
@@ -189,7 +185,11 @@ final class WriteCheck {
   void run(Transaction after) {
     if (!vertices.isEmpty() || !edges.isEmpty()) {
       new Pass(after, false).testAll();
-      new Pass(after.rewound(rules.indexed), true).testAll();
+      after.readEarlier(before -> {
+        rules.indexed.forEach(condition -> before.followIndexes(condition, _ -> {}));
+        new Pass(before, true).testAll();
+        return true;
+      });
     }
   }
 
@@ -214,12 +214,7 @@ final class WriteCheck {
         }
       }
       for (EdgeId id : edges) {
-        Vertex from = find(id.from(), reader);
-        Vertex to = find(id.to(), reader);
-        Edge edge =
-            from == null || to == null
-                ? null
-                : transaction.data.find(from, id.type(), to, id.key());
+        Edge edge = reader.find(id);
         if (edge != null) {
           test(edge);
           noteLinked(edge);
@@ -310,14 +305,9 @@ final class WriteCheck {
       }
     }
 
-    /** A condition that fails does not hold, and its error could quote a hidden value. */
     private boolean holds(Program condition, Entity element) {
       Run run = runs.computeIfAbsent(condition, _ -> new Run(condition, claims, transaction));
-      try {
-        return condition.accepts(run, element);
-      } catch (QueryError _) {
-        return false;
-      }
+      return condition.accepts(run, element);
     }
   }
 

@@ -6,9 +6,11 @@ import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.WriteRules;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Edge;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.Member;
 import dev.abreast.model.Rows;
 import dev.abreast.model.Vertex;
+import dev.abreast.model.VertexId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -136,12 +138,34 @@ public final class RandomPolicies {
         }
       }
     }
+    return partOf(graph, vertices, edges);
+  }
+
+  private static NaiveGraph partOf(
+      NaiveGraph graph,
+      Map<VertexId, Map<String, Object>> vertices,
+      Map<EdgeId, Map<String, Object>> edges) {
     edges
         .keySet()
         .removeIf(edge -> !vertices.containsKey(edge.from()) || !vertices.containsKey(edge.to()));
     var others = new HashMap<>(graph.otherLabels());
     others.keySet().retainAll(vertices.keySet());
     return new NaiveGraph(graph.revision(), graph.timeMillis(), vertices, edges, others);
+  }
+
+  /** What a statement sees once its commit has turned one graph into the other. */
+  public NaiveGraph visiblePart(NaiveGraph before, NaiveGraph after) {
+    NaiveGraph earlier = visiblePart(before);
+    NaiveGraph later = visiblePart(after);
+    var vertices = new LinkedHashMap<>(later.vertices());
+    var edges = new LinkedHashMap<>(later.edges());
+    vertices
+        .keySet()
+        .removeIf(id -> before.vertices().containsKey(id) && !earlier.vertices().containsKey(id));
+    edges
+        .keySet()
+        .removeIf(id -> before.edges().containsKey(id) && !earlier.edges().containsKey(id));
+    return partOf(later, vertices, edges);
   }
 
   /** The statement that ends a console's commit, or null if every condition is {@code true}. */

@@ -37,6 +37,9 @@ final class PolicyTests {
   /** Whether each of a vertex's labels must have one. */
   private final boolean needsAllDeclared;
 
+  /** Whether changes may have come first, which must reveal nothing that was hidden before them. */
+  private final boolean followsChanges;
+
   private final Kind vertices;
   private final Kind edges;
 
@@ -46,6 +49,7 @@ final class PolicyTests {
     mixed = applied.policies().mixed();
     needsAllDeclared = applied.use() == Policies.Use.OWN;
     hidesUndeclared = needsAllDeclared || applied.policies().isClosed();
+    followsChanges = checker.isOfStatement && applied.policies().isClosed();
     vertices = new Kind(applied.policies().labels(), Types.VERTEX);
     edges = new Kind(applied.policies().types(), Types.EDGE);
   }
@@ -153,6 +157,16 @@ final class PolicyTests {
     return new Expr.Call(ScalarFunction.LABELS, List.of(vertex));
   }
 
+  /** A statement can't change a hidden element, so only such a policy can come to allow one. */
+  private static boolean readsOtherElements(Expr policy) {
+    return Parts.of(policy)
+        .anyMatch(part ->
+            part instanceof Expr.Subquery
+                || (part instanceof Expr.Call(var function, _)
+                    && (function == ScalarFunction.START_NODE
+                        || function == ScalarFunction.END_NODE)));
+  }
+
   /** The policies of labels, or those of edge types. */
   private final class Kind {
     final Map<String, String> conditions;
@@ -185,11 +199,16 @@ final class PolicyTests {
       if (!restricts(name)) {
         return List.of();
       }
-      ExpressionContext syntax =
-          parsed.computeIfAbsent(
-              name, _ -> Syntax.parseCondition(requireNonNull(conditions.get(name))));
-      return new ClockTests(checker.typing)
-          .last(Expressions.conjuncts(checker.policy(syntax, element)));
+      String text = requireNonNull(conditions.get(name));
+      Expr policy =
+          checker.policy(parsed.computeIfAbsent(name, _ -> Syntax.parseCondition(text)), element);
+      List<Expr> tests = new ArrayList<>();
+      if (followsChanges && readsOtherElements(policy)) {
+        List<Expr> arguments = List.of(element, new Expr.Literal(name), new Expr.Literal(text));
+        tests.add(new Expr.Call(ScalarFunction.HELD_BEFORE, arguments));
+      }
+      tests.addAll(new ClockTests(checker.typing).last(Expressions.conjuncts(policy)));
+      return List.copyOf(tests);
     }
 
     /**

@@ -120,6 +120,7 @@ final class Typing {
               switch (function) {
                 case TYPE -> isEdge(arguments.getFirst(), search);
                 case NOW -> arguments.getLast().equals(new Literal("Z"));
+                case HELD_BEFORE -> true;
                 default -> false;
               };
           default -> false;
