@@ -80,7 +80,7 @@ With that release's tests, a run took 54 minutes beside other builds, and `Impor
 I first tried that beside seven other users of the machine, at a load average of 350. JVMs took 45 s to start, five acceptance tests failed, four of them with a timeout in their output, and the audit gave up on a node that was not ready in 60 s. I stopped that run's jobs with real nodes.
 The aborted audit reported wrong answers, since it had never learned the outcomes of 385 commits. The first of them was 3 commits off at revision 210, and exactly three revisions of the load up to there had no recorded outcome.
 
-With little else running, acceptance took 23 minutes and 13,300 s of CPU, and the view's tests ended later still. The goal of 15 minutes is missed. Two things stand in the way:
+With little else running, acceptance took 23 minutes and 13,300 s of CPU, and the whole run 28, since the view's tests ended last. The goal of 15 minutes is missed. Two things stand in the way:
 
 - The view's job lies on the cores that acceptance keeps busy, while 14 others are mostly idle after 17 minutes. The low-priority jobs should be free to move.
 - A node takes 5.5 s of CPU to start, and a command about 2 s. A class-data archive brought the node to 3.3 s and the commands only to 1.6 to 2.0 s from 1.6 to 2.6, in one trial. It needs a training run in each build, so it is not built.
