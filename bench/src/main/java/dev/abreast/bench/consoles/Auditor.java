@@ -66,28 +66,34 @@ final class Auditor implements Link.Owner {
     return waiting.isEmpty() && Clock.nanos() >= restUntilNanos;
   }
 
-  void checkPush(
-      int console, Map<String, Member> members, long revision, Map<String, HeldMember> held) {
+  void checkPush(int console, Panels panels, long revision, Map<String, HeldMember> held) {
     read(
-        members,
+        panels.claimsToRead(),
+        panels.toRead(),
         new Check("console %d at revision %d".formatted(console, revision), revision, held));
   }
 
   /** A push claims that the group was unchanged just before {@code first}, the clock apart. */
-  void checkFirst(
-      int console, Map<String, Member> members, long first, Map<String, HeldMember> before) {
-    Map<String, Member> timeless = new LinkedHashMap<>(members);
-    timeless.values().removeIf(member -> MAY_READ_CLOCK.matcher(member.query()).find());
+  void checkFirst(int console, Panels panels, long first, Map<String, HeldMember> before) {
+    Map<String, Member> timeless = new LinkedHashMap<>(panels.toRead());
+    panels
+        .byText()
+        .forEach((name, member) -> {
+          if (MAY_READ_CLOCK.matcher(member.query()).find()) {
+            timeless.remove(name);
+          }
+        });
     if (!timeless.isEmpty()) {
       Map<String, HeldMember> held = new HashMap<>(before);
       held.keySet().retainAll(timeless.keySet());
       String claim =
           "console %d was told first=%d, but had changed before".formatted(console, first);
-      read(timeless, new Check(claim, first - 1, held));
+      read(panels.claimsToRead(), timeless, new Check(claim, first - 1, held));
     }
   }
 
-  private void read(Map<String, Member> members, Check check) {
+  private void read(
+      @Nullable Map<String, @Nullable Object> claims, Map<String, Member> members, Check check) {
     if (!link.isUp() || waiting.size() >= MOST_WAITING) {
       samples.accept(new Sample.Checked(false));
       return;
@@ -98,7 +104,8 @@ final class Auditor implements Link.Owner {
     waiting.put(++nextId, check);
     Freshness at = new Freshness.Exactly(check.revision);
     link.send(
-        RequestJson.encode(new Request.Query(nextId, members, at, Freshness.DEFAULT_WAIT_MILLIS)));
+        RequestJson.encode(
+            new Request.Query(nextId, members, at, Freshness.DEFAULT_WAIT_MILLIS, null, claims)));
   }
 
   @Override

@@ -143,7 +143,7 @@ final class Console implements Link.Owner {
   /** Compares what it holds now with a read. */
   void auditNow() {
     if (!lost && !state.isEmpty()) {
-      auditor.checkPush(number, panels.byText(), state.revision(), state.copy());
+      auditor.checkPush(number, panels, state.revision(), state.copy());
     }
   }
 
@@ -284,7 +284,7 @@ final class Console implements Link.Owner {
       auditNow();
     }
     if (before != null && push.first() > previous + 1) {
-      auditor.checkFirst(number, panels.byText(), push.first(), before);
+      auditor.checkFirst(number, panels, push.first(), before);
     }
     if (group.tag() == Tag.SLOW && !throttled && finalRevision == Protocol.NONE) {
       throttled = true;

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Takes one share of the consoles through a run. */
 public final class ConsoleHost {
@@ -64,7 +65,7 @@ public final class ConsoleHost {
         if (share.holds(console)) {
           restless.set(groups.size(), group.tag() == Tag.PLAIN && !idle);
           groups.add(group);
-          panels.add(new Panels(console, group.members(), Logins.BY_TEXT));
+          panels.add(new Panels(console, group, Logins.BY_TEXT));
         }
       }
     }
@@ -73,14 +74,14 @@ public final class ConsoleHost {
   }
 
   /**
-   * Has each console use names and a token of its own. The checks still read by text.
+   * Has each console use names and a token of its own.
    *
    * @return what the cluster must define
    */
-  public Map<String, Definition> useNames(Naming.Mint mint) {
-    Naming naming = new Naming(mint, usesInFile);
+  public Map<String, Definition> useNames(Naming.Mint mint, @Nullable Enforcement enforcement) {
+    Naming naming = new Naming(mint, usesInFile, enforcement);
     for (int i = 0; i < groups.size(); i++) {
-      panels.set(i, new Panels(numberOf(i), groups.get(i).members(), naming));
+      panels.set(i, new Panels(numberOf(i), groups.get(i), naming));
     }
     choices.examples().forEach(naming::chosen);
     return naming.definitions();

@@ -1,5 +1,6 @@
 package dev.abreast.bench.consoles;
 
+import dev.abreast.bench.workload.Workload.Group;
 import dev.abreast.model.Member;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +11,8 @@ interface Logins {
   Logins BY_TEXT =
       new Logins() {
         @Override
-        public Login login(int console, Map<String, Member> members) {
-          return new Login(null, members);
+        public Login login(int console, Group group) {
+          return new Login(null, group.members(), null);
         }
 
         @Override
@@ -20,10 +21,22 @@ interface Logins {
         }
       };
 
-  /** What one console sends. With no token, it stays with that of the whole run. */
-  record Login(@Nullable String token, Map<String, Member> members) {}
+  /**
+   * What one console sends. With no token, it stays with that of the whole run.
+   *
+   * @param claims those of the token, if a read needs them to get the same rows
+   */
+  record Login(
+      @Nullable String token,
+      Map<String, Member> members,
+      @Nullable Map<String, @Nullable Object> claims) {}
 
-  Login login(int console, Map<String, Member> members);
+  Login login(int console, Group group);
+
+  /** Another console's member as this one's user would ask for it, who stays the same person. */
+  default Member borrowed(Member other, Member own) {
+    return other;
+  }
 
   /** A member whose parameters the user has chosen, so that the token has none of them. */
   Member chosen(Member member);

@@ -2,6 +2,7 @@ package dev.abreast.bench.consoles;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.bench.workload.Workload.Group;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
@@ -35,15 +36,19 @@ public final class Naming implements Logins {
 
   private static final int BYTES_BESIDE_A_TEXT = 100;
 
+  /** The claim that lets a console send query text. */
+  private static final String OWN_QUERIES = "abreast_queries";
+
   private final Mint mint;
+  private final @Nullable Enforcement enforcement;
 
   private final Set<String> namedTexts = new HashSet<>();
   private final Map<String, String> namesByText = new ConcurrentHashMap<>();
 
   /** Names the texts that have the most {@code uses}, as far as a cluster has room for them. */
-  public Naming(Mint mint, Map<String, Integer> uses) {
-
+  public Naming(Mint mint, Map<String, Integer> uses, @Nullable Enforcement enforcement) {
     this.mint = mint;
+    this.enforcement = enforcement;
     List<String> texts = new ArrayList<>(uses.keySet());
     texts.sort(
         Comparator.<String>comparingInt(text -> -uses.getOrDefault(text, 0))
@@ -58,42 +63,77 @@ public final class Naming implements Logins {
   }
 
   /**
-   * What the cluster needs for the members so far. A name depends on its text alone. A workload
-   * brings no policies, so each is marked as seeing all.
+   * What the cluster needs for the members so far. A name depends on its text alone. Unless
+   * policies apply, each is marked as seeing all.
    */
   public Map<String, Definition> definitions() {
     Map<String, Definition> definitions = new HashMap<>();
-    namesByText.forEach((text, name) ->
-        definitions.put(name, new Definition.Query(new Member(text), true).marked()));
+    if (enforcement != null && enforcement.isOn()) {
+      definitions.putAll(enforcement.policies());
+    }
+    namesByText.forEach((text, name) -> {
+      var query = new Definition.Query(new Member(text), true);
+      definitions.put(name, appliesPolicies() ? query : query.marked());
+    });
     return definitions;
   }
 
-  /** Integers and strings become claims, unless two members disagree on one. */
+  private boolean appliesPolicies() {
+    return enforcement != null && enforcement.isOn();
+  }
+
+  /**
+   * The parameters that the policies read become claims. With no policies, all integers and strings
+   * do, unless two members disagree on one.
+   */
   @Override
-  public Login login(int console, Map<String, Member> members) {
-    Map<String, @Nullable Object> claims = new HashMap<>();
+  public Login login(int console, Group group) {
+    Map<String, @Nullable Object> claims = new HashMap<>(group.claims());
     Map<String, Member> sent = new LinkedHashMap<>();
-    members.forEach((name, member) -> sent.put(name, withClaims(member, claims)));
-    boolean confined = sent.values().stream().allMatch(member -> member.name() != null);
-    return new Login(mint.token("console-" + console, confined, claims), sent);
+    group.members().forEach((name, member) -> sent.put(name, withClaims(member, claims)));
+    boolean hasOwnText = sent.values().stream().anyMatch(member -> member.name() == null);
+    if (hasOwnText && appliesPolicies()) {
+      claims.put(OWN_QUERIES, true);
+    }
+    String subject = String.valueOf(claims.getOrDefault("sub", "console-" + console));
+    String token = mint.token(subject, !hasOwnText || appliesPolicies(), claims);
+    return new Login(token, sent, appliesPolicies() ? claims : null);
+  }
+
+  @Override
+  public Member borrowed(Member other, Member own) {
+    Map<String, @Nullable Object> params = new HashMap<>(other.params());
+    params.replaceAll((name, value) -> isIdentity(name) ? own.params().get(name) : value);
+    return other.withParams(params);
   }
 
   @Override
   public Member chosen(Member member) {
+    if (enforcement != null) {
+      return withClaims(member, new HashMap<>());
+    }
     return namedTexts.contains(member.query()) ? named(member.query(), member.params()) : member;
+  }
+
+  private boolean isIdentity(String parameter) {
+    return enforcement != null && enforcement.claims().contains("auth." + CLAIM_PREFIX + parameter);
   }
 
   private Member withClaims(Member member, Map<String, @Nullable Object> claims) {
     String text = member.query();
-    if (!namedTexts.contains(text)) {
+    boolean hasName = namedTexts.contains(text);
+    if (member.name() != null || (!hasName && enforcement == null)) {
       return member;
     }
     Map<String, @Nullable Object> rest = new HashMap<>();
     for (var parameter : member.params().entrySet()) {
       String claim = CLAIM_PREFIX + parameter.getKey();
       Object value = parameter.getValue();
-      if ((value instanceof Long || value instanceof String)
-          && value.equals(claims.computeIfAbsent(claim, _ -> value))) {
+      boolean isClaim =
+          enforcement == null
+              ? value instanceof Long || value instanceof String
+              : isIdentity(parameter.getKey());
+      if (isClaim && value != null && value.equals(claims.computeIfAbsent(claim, _ -> value))) {
         text =
             text.replaceAll(
                 Pattern.quote("$" + parameter.getKey()) + "\\b",
@@ -102,7 +142,7 @@ public final class Naming implements Logins {
         rest.put(parameter.getKey(), value);
       }
     }
-    return named(text, rest);
+    return hasName ? named(text, rest) : new Member(text, rest);
   }
 
   private Member named(String text, Map<String, @Nullable Object> params) {

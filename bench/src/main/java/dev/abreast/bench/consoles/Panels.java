@@ -1,5 +1,6 @@
 package dev.abreast.bench.consoles;
 
+import dev.abreast.bench.workload.Workload.Group;
 import dev.abreast.model.Member;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +17,7 @@ final class Panels {
   /** One panel's next member, by text and as it is sent. */
   record Change(String name, Member byText, Member sent) {}
 
+  private final Group group;
   private final Map<String, Member> own;
   private final Logins logins;
   private final Logins.Login login;
@@ -23,24 +25,35 @@ final class Panels {
   private Map<String, Member> sent;
   private @Nullable Change wayBack;
 
-  Panels(int console, Map<String, Member> own, Logins logins) {
-    this.own = own;
+  Panels(int console, Group group, Logins logins) {
+    this.group = group;
+    own = group.members();
     this.logins = logins;
-    login = logins.login(console, own);
+    login = logins.login(console, group);
     byText = own;
     sent = login.members();
   }
 
   /** Those of a new user at the same console, who has a new token. */
   Panels anew(int console) {
-    return new Panels(console, own, logins);
+    return new Panels(console, group, logins);
   }
 
   @Nullable String token() {
     return login.token();
   }
 
-  /** The members that the last push was of, for reads. */
+  /** The claims that a read of these members needs, or null if their texts say all. */
+  @Nullable Map<String, @Nullable Object> claimsToRead() {
+    return login.claims();
+  }
+
+  /** What such a read asks for. */
+  Map<String, Member> toRead() {
+    return login.claims() == null ? byText : sent;
+  }
+
+  /** The members that the last push was of. */
   Map<String, Member> byText() {
     return byText;
   }
@@ -56,8 +69,11 @@ final class Panels {
       return wayBack;
     }
     var panel = List.copyOf(own.entrySet()).get(ThreadLocalRandom.current().nextInt(own.size()));
-    Member other = choices.besides(panel.getValue());
-    return other == null ? null : new Change(panel.getKey(), other, logins.chosen(other));
+    Member drawn = choices.besides(panel.getValue());
+    Member other = drawn == null ? panel.getValue() : logins.borrowed(drawn, panel.getValue());
+    return other.equals(panel.getValue())
+        ? null
+        : new Change(panel.getKey(), other, logins.chosen(other));
   }
 
   /** A push has carried out the change that was last drawn. */

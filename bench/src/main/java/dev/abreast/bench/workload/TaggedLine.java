@@ -4,7 +4,9 @@ import dev.abreast.bench.workload.Workload.Group;
 import dev.abreast.bench.workload.Workload.Tag;
 import dev.abreast.model.AbreastException;
 import dev.abreast.protocol.RequestJson;
+import java.util.Map;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -29,6 +31,10 @@ public record TaggedLine(String tag, ObjectNode body) {
   /** Parses a line of groups. A tag that has no meaning here is ignored. */
   public static Group parseGroup(byte[] line, Lines lines) {
     TaggedLine parsed = parse(line, lines);
+    JsonNode claims = parsed.body.remove("claims");
+    if (claims != null && !claims.isObject()) {
+      throw lines.fault("claims: must be an object");
+    }
     byte[] json = parsed.json();
     try {
       return new Group(
@@ -37,7 +43,13 @@ public record TaggedLine(String tag, ObjectNode body) {
             case "slow" -> Tag.SLOW;
             case "expensive" -> Tag.EXPENSIVE;
             default -> Tag.PLAIN;
-          });
+          },
+          claims == null
+              ? Map.of()
+              : JsonMapper.shared()
+                  .readerFor(Map.class)
+                  .with(DeserializationFeature.USE_LONG_FOR_INTS)
+                  .readValue(claims));
     } catch (AbreastException e) {
       throw lines.fault(e.failure().message());
     }

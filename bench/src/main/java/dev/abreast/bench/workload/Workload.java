@@ -4,6 +4,7 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A seeded workload. Each call starts its stream again, and gives the same values. */
 public interface Workload {
@@ -16,8 +17,14 @@ public interface Workload {
   /** The endless traffic that follows {@link #graph}. */
   Stream<Step> commits();
 
-  /** What a console watches, and under which heading its latency is reported. */
-  record Group(Map<String, Member> members, Tag tag) {}
+  /**
+   * What a console watches, under which heading its latency is reported, and its token's claims.
+   */
+  record Group(Map<String, Member> members, Tag tag, Map<String, @Nullable Object> claims) {
+    public Group(Map<String, Member> members, Tag tag) {
+      this(members, tag, Map.of());
+    }
+  }
 
   /** A commit of the traffic. A hot one changes a large share of the groups. */
   record Step(Commit commit, boolean hot) {}

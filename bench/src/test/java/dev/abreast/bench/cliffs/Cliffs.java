@@ -2,19 +2,16 @@ package dev.abreast.bench.cliffs;
 
 import static java.util.Comparator.comparingDouble;
 
+import dev.abreast.bench.consoles.Enforcement;
 import dev.abreast.bench.workload.Workload;
 import dev.abreast.bench.workload.WorkloadFolder;
 import dev.abreast.bench.workload.WorkloadSize;
 import dev.abreast.bench.workload.generated.Generated;
-import dev.abreast.model.Definition;
-import dev.abreast.protocol.DefinitionJson;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Matcher;
@@ -72,6 +69,12 @@ final class Cliffs implements Callable<Integer> {
 
   @Option(names = "--policies", description = "The same, under the policies in this file.")
   private Path policies;
+
+  @Option(names = "--sees-all", description = "Send what --policies would, but apply none.")
+  private boolean seesAll;
+
+  @Option(names = "--explain", description = "Show each member's plan.")
+  private boolean explains;
 
   @Option(names = "--top", description = "Rows in each ranking.")
   private int top = 10;
@@ -136,17 +139,16 @@ final class Cliffs implements Callable<Integer> {
   private void replay(String name, Workload workload) throws IOException {
     var settings =
         new Replay.Settings(commits, rate, batch, Duration.ofSeconds(seconds), CHECKED_CONSOLES);
-    Map<String, Definition> declared = byName ? Map.of() : null;
-    if (policies != null) {
-      byte[] json = Files.readAllBytes(policies);
-      declared = DefinitionJson.decode(json, 0, json.length);
-    }
-    try (var replay = new Replay(name, workload, settings, declared)) {
+    Enforcement declared = policies == null ? null : Enforcement.read(policies, !seesAll);
+    try (var replay = new Replay(name, workload, settings, byName || declared != null, declared)) {
       System.out.println(Cost.HEADING);
       for (String member : replay.members()) {
         if (only.isEmpty() || only.contains(member.equals(Cost.WHOLE) ? "all" : member)) {
           costs.add(replay.run(member));
           System.out.println(costs.getLast());
+          if (explains && !member.equals(Cost.WHOLE)) {
+            System.out.print(replay.explain(member).indent(4));
+          }
         }
       }
     }

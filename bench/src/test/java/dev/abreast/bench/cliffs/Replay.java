@@ -1,5 +1,6 @@
 package dev.abreast.bench.cliffs;
 
+import dev.abreast.bench.consoles.Enforcement;
 import dev.abreast.bench.consoles.Naming;
 import dev.abreast.bench.workload.Workload;
 import dev.abreast.bench.workload.Workload.Step;
@@ -12,6 +13,9 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Member;
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.Response;
+import dev.abreast.protocol.ResponseJson;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
@@ -49,18 +53,20 @@ final class Replay implements AutoCloseable {
   private final List<Commit> commits;
 
   Replay(String name, Workload workload, Settings settings) throws IOException {
-    this(name, workload, settings, null);
+    this(name, workload, settings, false, null);
   }
 
-  /** With {@code policies}, even none, consoles use names and claims as in a secure benchmark. */
-  Replay(String name, Workload workload, Settings settings, Map<String, Definition> policies)
+  /** By name, consoles use names and claims as in a secure benchmark, perhaps under policies. */
+  Replay(String name, Workload workload, Settings settings, boolean byName, Enforcement policies)
       throws IOException {
     this.name = name;
     this.settings = settings;
     graphFile.toFile().deleteOnExit();
+    List<Workload.Group> written;
     try (var all = workload.groups();
         var steps = workload.commits()) {
-      groups = new ArrayList<>(all.map(Workload.Group::members).toList());
+      written = all.toList();
+      groups = new ArrayList<>(written.stream().map(Workload.Group::members).toList());
       commits =
           steps.filter(step -> !step.hot()).limit(settings.commits()).map(Step::commit).toList();
     }
@@ -73,8 +79,8 @@ final class Replay implements AutoCloseable {
           throw new IllegalArgumentException("the graph of " + name + " is refused: " + outcome);
         }
       });
-      if (policies != null) {
-        useNames(policies, graph);
+      if (byName) {
+        useNames(written, policies, graph);
       }
       try (Checkpoint checkpoint = graph.checkpoint(false)) {
         checkpoint.writeTo(out);
@@ -82,7 +88,7 @@ final class Replay implements AutoCloseable {
     }
   }
 
-  private void useNames(Map<String, Definition> policies, Graph graph) {
+  private void useNames(List<Workload.Group> written, Enforcement policies, Graph graph) {
     Map<String, Integer> uses = new HashMap<>();
     groups.forEach(
         group -> group.values().forEach(each -> uses.merge(each.query(), 1, Integer::sum)));
@@ -91,16 +97,9 @@ final class Replay implements AutoCloseable {
           callers.add(new Caller(claims, confined));
           return subject;
         };
-    var naming = new Naming(mint, uses);
-    groups.replaceAll(members -> naming.login(callers.size(), members).members());
-    Map<String, Definition> all = new HashMap<>(policies);
-    all.putAll(naming.definitions());
-    if (!policies.isEmpty()) {
-      all.replaceAll((_, each) ->
-          each instanceof Definition.Query query
-              ? new Definition.Query(query.member(), true)
-              : each);
-    }
+    var naming = new Naming(mint, uses, policies);
+    groups.replaceAll(_ -> naming.login(callers.size(), written.get(callers.size())).members());
+    Map<String, Definition> all = naming.definitions();
     graph.apply(OneThreadNode.START_MILLIS, List.of(CommitCodec.defining(all, true)));
   }
 
@@ -116,6 +115,25 @@ final class Replay implements AutoCloseable {
         OneThreadNode node = new OneThreadNode(Graph.read(in, GraphOptions.DEFAULT))) {
       return new Run(node, member).measure();
     }
+  }
+
+  /** The plan of a member, for the first console that has it. */
+  String explain(String member) throws IOException {
+    int first = (int) groups.stream().takeWhile(group -> !group.containsKey(member)).count();
+    var text = new StringBuilder();
+    try (FileChannel in = FileChannel.open(graphFile);
+        OneThreadNode node = new OneThreadNode(Graph.read(in, GraphOptions.DEFAULT))) {
+      node.connect(
+              callers.isEmpty() ? Caller.ANONYMOUS : callers.get(first),
+              json -> {
+                Response answer = ResponseJson.decode(json, 0, json.length);
+                text.append(
+                    answer instanceof Response.Explained all ? all.plans().get(member) : answer);
+              })
+          .accept(new Request.Explain(1, Map.of(member, groups.get(first).get(member))));
+      node.settle(() -> false);
+    }
+    return text.toString();
   }
 
   @Override

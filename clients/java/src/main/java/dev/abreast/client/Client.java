@@ -129,7 +129,13 @@ public final class Client implements AutoCloseable {
 
   /** The plan of each member. */
   public CompletableFuture<Map<String, @Nullable Object>> explain(Map<String, Member> members) {
-    return call(new Request.Explain(session.newId(), members), Response.Explained.class)
+    return explain(members, null);
+  }
+
+  /** The plans that a console with these claims gets, under the policies. */
+  public CompletableFuture<Map<String, @Nullable Object>> explain(
+      Map<String, Member> members, @Nullable Map<String, @Nullable Object> claims) {
+    return call(new Request.Explain(session.newId(), members, claims), Response.Explained.class)
         .thenApply(Response.Explained::plans);
   }
 

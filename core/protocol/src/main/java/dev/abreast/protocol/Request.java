@@ -45,14 +45,25 @@ public sealed interface Request {
    * Reads a group once.
    *
    * @param cluster the one whose revision {@code freshness} names, if the client says so
+   * @param as the claims of a console, if a reader wants what that would get
    */
   record Query(
       long id,
       Map<String, Member> members,
       Freshness freshness,
       long waitMillis,
-      @Nullable String cluster)
+      @Nullable String cluster,
+      @Nullable Map<String, @Nullable Object> as)
       implements Request {
+    public Query(
+        long id,
+        Map<String, Member> members,
+        Freshness freshness,
+        long waitMillis,
+        @Nullable String cluster) {
+      this(id, members, freshness, waitMillis, cluster, null);
+    }
+
     public Query(long id, Map<String, Member> members, Freshness freshness, long waitMillis) {
       this(id, members, freshness, waitMillis, null);
     }
@@ -123,8 +134,15 @@ public sealed interface Request {
     }
   }
 
-  /** Asks for the plans of some members. */
-  record Explain(long id, Map<String, Member> members) implements Request {}
+  /**
+   * Asks for the plans of some members, perhaps {@code as} a console with some claims gets them.
+   */
+  record Explain(long id, Map<String, Member> members, @Nullable Map<String, @Nullable Object> as)
+      implements Request {
+    public Explain(long id, Map<String, Member> members) {
+      this(id, members, null);
+    }
+  }
 
   /**
    * A message that the decoder refused. Unless it was a modify, its answer ends the group that has

@@ -212,6 +212,7 @@ public final class RequestJson {
       }
       writeWait(out, query.waitMillis());
       members(out, "members", query.members());
+      writeClaims(out, query.as());
     } else if (request instanceof Request.Subscribe subscribe) {
       JsonOutput.optional(out, "min", subscribe.min());
       JsonOutput.optional(out, "after", subscribe.after());
@@ -245,8 +246,16 @@ public final class RequestJson {
       }
     } else if (request instanceof Request.Explain explain) {
       members(out, "members", explain.members());
+      writeClaims(out, explain.as());
     } else if (request instanceof Request.Invalid invalid) {
       throw new AbreastException(invalid.failure());
+    }
+  }
+
+  private static void writeClaims(
+      JsonGenerator out, @Nullable Map<String, @Nullable Object> claims) {
+    if (claims != null) {
+      JsonOutput.field(out, "as", claims);
     }
   }
 

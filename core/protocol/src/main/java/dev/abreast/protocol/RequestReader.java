@@ -43,14 +43,14 @@ final class RequestReader {
                   "first",
                   "stage",
                   "jobs"),
-          "query", List.of("members", "min", "at", "wait_ms"),
+          "query", List.of("members", "min", "at", "wait_ms", "as"),
           "subscribe",
               List.of("members", "min", "after", "mark", "fingerprint", "wait_ms", "every_ms"),
           "sync", List.of("min"),
           "modify", List.of("set", "drop", "skipped"),
           "unsubscribe", List.of(),
           "changes", List.of("after", "mark", "parts"),
-          "explain", List.of("members"),
+          "explain", List.of("members", "as"),
           "leave", List.of(),
           "auth", List.of("token"));
 
@@ -84,6 +84,7 @@ final class RequestReader {
   private long follows = RetryKey.UNORDERED;
   private long deadlineMillis = Commit.NO_DEADLINE;
   private Map<String, Member> members = Map.of();
+  private @Nullable Map<String, @Nullable Object> as;
   private List<String> drop = List.of();
   private List<Member> skipped = List.of();
   private long min = Protocol.NONE;
@@ -176,6 +177,7 @@ final class RequestReader {
       case "deadline" -> deadlineMillis = in.natural();
       case "first" -> isFirst = in.bool();
       case "members", "set" -> members = members(in);
+      case "as" -> as = MemberJson.parameters(in);
       case "drop" -> drop = in.list(JsonInput::name);
       case "skipped" -> {
         skipped = in.list(RequestReader::member);
@@ -214,7 +216,7 @@ final class RequestReader {
           new Request.Commit(id, commit(), isFirst ? Request.Attempt.FIRST : Request.Attempt.ANY);
       case "query" -> {
         require("members");
-        yield new Request.Query(id, members, freshness(), waitMillis, cluster);
+        yield new Request.Query(id, members, freshness(), waitMillis, cluster, as);
       }
       case "subscribe" -> {
         require("members");
@@ -236,7 +238,7 @@ final class RequestReader {
       }
       case "explain" -> {
         require("members");
-        yield new Request.Explain(id, members);
+        yield new Request.Explain(id, members, as);
       }
       case "leave" -> new Request.Leave(id);
       case "auth" -> {

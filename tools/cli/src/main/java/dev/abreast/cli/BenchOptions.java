@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.abreast.bench.consoles.ConsoleHost;
+import dev.abreast.bench.consoles.Enforcement;
 import dev.abreast.bench.consoles.Habits;
 import dev.abreast.bench.consoles.HostOptions;
 import dev.abreast.bench.measure.Clock;
@@ -66,6 +67,18 @@ final class BenchOptions {
       description =
           "Define the queries, and give each console a token of its own, with its parameters as claims. It needs an admin token.")
   private @Nullable Path secretFile;
+
+  @Option(
+      names = "--policies",
+      paramLabel = "FILE",
+      description =
+          "With --by-name, put the consoles under the policies in this file. $auth.p_me there is a console's parameter $me.")
+  private @Nullable Path policies;
+
+  @Option(
+      names = "--sees-all",
+      description = "With --policies, send the same but apply none, to show what they cost.")
+  private boolean seesAll;
 
   /**
    * Lets a few addresses do for a large cluster; the gain was not measured. It is off so that each
@@ -171,12 +184,17 @@ final class BenchOptions {
 
   /** With {@code --by-name}, readies the consoles and the cluster for it. */
   void defineNames(ConsoleHost host) throws IOException, InterruptedException {
+    if ((policies != null && secretFile == null) || (seesAll && policies == null)) {
+      throw new IllegalArgumentException("--policies needs --by-name, and --sees-all needs both");
+    }
     if (secretFile != null) {
       Tokens tokens = new Tokens(Secret.read(secretFile), InstantSource.system());
       var definitions =
-          host.useNames((subject, confined, claims) ->
-              tokens.mint(
-                  confined ? Role.CONSOLE : Role.READ, subject, Duration.ofDays(1), claims));
+          host.useNames(
+              (subject, confined, claims) ->
+                  tokens.mint(
+                      confined ? Role.CONSOLE : Role.READ, subject, Duration.ofDays(1), claims),
+              policies == null ? null : Enforcement.read(policies, !seesAll));
       var _ = connection.post(DefineCommand.PATH, DefinitionJson.encode(definitions));
     }
   }
@@ -221,6 +239,12 @@ final class BenchOptions {
     }
     if (secretFile != null) {
       process.command().add("--by-name=" + secretFile);
+    }
+    if (policies != null) {
+      process.command().add("--policies=" + policies);
+    }
+    if (seesAll) {
+      process.command().add("--sees-all");
     }
     if (target.trusted() != null) {
       process.command().add("--ca-cert=" + target.trusted());

@@ -3,15 +3,19 @@ package dev.abreast.cli;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.client.Client;
+import dev.abreast.live.terms.Caller;
 import dev.abreast.model.Freshness;
 import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "explain",
@@ -20,6 +24,13 @@ import picocli.CommandLine.Mixin;
         "  abreast explain -p me=7 'MATCH (l:Load)<-[:OWNS]-(:Dispatcher {id: $me}) RETURN l.eta'")
 final class ExplainCommand implements Callable<Integer> {
   @Mixin private Members members;
+
+  @Option(
+      names = "--as",
+      paramLabel = "CLAIM=VALUE",
+      description =
+          "Show the plan under the policies, for a console with this claim, such as sub=ann. Repeat it for more.")
+  private List<Assignment> claims = new ArrayList<>();
 
   @Mixin private Format format;
 
@@ -30,11 +41,19 @@ final class ExplainCommand implements Callable<Integer> {
     Members.Asked asked = members.read();
     try (Client client = connection.client(asked.cluster())) {
       Notices notices = new Notices(connection, asked.members(), new Freshness.AtLeast(0));
-      Map<String, @Nullable Object> plans = client.explain(asked.members()).join();
+      Map<String, @Nullable Object> plans =
+          client.explain(asked.members(), consolesClaims()).join();
       format.print(() -> ValueJson.encode(plans), () -> outline(plans));
       notices.print();
       return Exit.OK;
     }
+  }
+
+  /** A console needs a claim to send text, which the user may take for granted here. */
+  private @Nullable Map<String, @Nullable Object> consolesClaims() {
+    Map<String, @Nullable Object> values = new HashMap<>(Map.of(Caller.OWN_QUERIES, true));
+    claims.forEach(each -> values.put(each.name(), Members.value(each.text())));
+    return claims.isEmpty() ? null : values;
   }
 
   private static String outline(@Nullable Object part) {

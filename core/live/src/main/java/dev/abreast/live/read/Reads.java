@@ -90,7 +90,7 @@ public final class Reads {
     Call call = start(query.id(), query.members(), query.freshness(), client, turn, answer);
     if (query.members().size() == 1
         && !(query.freshness() instanceof Freshness.Exactly)
-        && !caller.get().isConfined()) {
+        && !caller.get().actingAs(query.as()).isConfined()) {
       var only = query.members().entrySet().iterator().next();
       Member listing = JobListing.askedBy(only.getValue());
       if (listing != null) {
@@ -119,7 +119,7 @@ public final class Reads {
         };
     // A range index costs every later write, which one read doesn't repay.
     Consumer<Roster> prepare = roster -> index(roster, IndexDefinition::isForLookups, call, run);
-    Caller asker = caller.get();
+    Caller asker = caller.get().actingAs(query.as());
     if (query.freshness() instanceof Freshness.Exactly(long at)
         && usesDefinitions(query.members())
         && !asker.isConfined()) {
@@ -162,7 +162,9 @@ public final class Reads {
           }
         };
     Consumer<Roster> next = roster -> describe(roster, call, send);
-    Runnable describe = () -> resolveOrCatchUp(explain.members(), caller, client, call, next);
+    Runnable describe =
+        () ->
+            resolveOrCatchUp(explain.members(), caller.actingAs(explain.as()), client, call, next);
     call.step(() -> runInTurn(gate, turn, () -> call.step(describe)));
     return call;
   }
@@ -380,11 +382,13 @@ public final class Reads {
   private void evaluate(
       Request.Query query,
       Roster planned,
-      Caller caller,
+      Caller sender,
       Account client,
       Call call,
       Consumer<Response> answer) {
-    if (caller.isConfined() && query.freshness() instanceof Freshness.Exactly) {
+    sender.refuseActingAs(query.as());
+    Caller caller = sender.actingAs(query.as());
+    if (sender.isConfined() && query.freshness() instanceof Freshness.Exactly) {
       throw new AbreastException(
           ErrorCode.FORBIDDEN, "at: a console cannot read at a past revision");
     }

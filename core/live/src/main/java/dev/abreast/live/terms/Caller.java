@@ -51,6 +51,21 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     return resolve(asked, definitions, Cypher::parse);
   }
 
+  /**
+   * The console that a reader asks as, if it gives claims. A console stays itself, and {@link
+   * #refuseActingAs} refuses it.
+   */
+  public Caller actingAs(@Nullable Map<String, @Nullable Object> others) {
+    return others == null || isConfined ? this : new Caller(others, true);
+  }
+
+  /** Throws if a console gives claims of its own choice. */
+  public void refuseActingAs(@Nullable Map<String, @Nullable Object> others) {
+    if (others != null && isConfined) {
+      throw new AbreastException(ErrorCode.FORBIDDEN, "as: a console cannot ask as another");
+    }
+  }
+
   /** Whether a member stands for the constraints that are defined. */
   public boolean listsConstraints(Member asked) {
     return !isConfined && ConstraintListing.isAskedBy(asked.query());
