@@ -1,7 +1,7 @@
 // Usage: node control-room.js PAGE_URL NODE_URL   Tries a demo that has just started.
 import assert from "node:assert/strict";
 import { connect, records } from "../src/node.js";
-import { assertFits, LAPTOP, MARKUP, PHONE, shows, withPage } from "./page.js";
+import { assertFits, LAPTOP, MARKUP, PHONE, scene, shows, withPage } from "./page.js";
 
 const [pageUrl, nodeUrl] = process.argv.slice(2);
 const client = connect(nodeUrl);
@@ -253,24 +253,24 @@ await withPage(pageUrl, async (page, open) => {
   const [other, phone] = await Promise.all([open(), open(PHONE)]);
   for (const each of [page, other, phone]) await shows(each, "#live", "live");
   for (const each of [page, phone]) await each.evaluate(watchForShifts);
-  await twoDesksCannotBookOneDriver(page, other);
+  await scene(twoDesksCannotBookOneDriver, page, other);
   await other.close();
-  await aMoveIsRefusedInPlainWords(page);
-  await aDoubleTapChoosesNothing(open);
-  await aRepeatedEnterChoosesNothing(page);
+  await scene(aMoveIsRefusedInPlainWords, page);
+  await scene(aDoubleTapChoosesNothing, open);
+  await scene(aRepeatedEnterChoosesNothing, page);
   await write("MATCH (l:Load {id: 900001}) DETACH DELETE l");
   await shows(page, "#loads .gone", "L900001");
-  await theRouteGoesRoundAClosedDepot(page);
-  await eachTapClosesItsDepotAndChangesTheRoutes(phone);
+  await scene(theRouteGoesRoundAClosedDepot, page);
+  await scene(eachTapClosesItsDepotAndChangesTheRoutes, phone);
   for (const each of [page, phone]) {
     assert.deepEqual(await each.evaluate(() => globalThis.shifted), []);
     await assertFits(each, "#room .scroll, #pulse, #drivers");
   }
   await phone.close();
-  await theHeaderTellsTheTruthInBothTabs(page);
-  await theSearchIsLiveAndPaged(page);
-  await anOutageMisleadsNobody(open);
-  await aSmallPhoneShowsAllAndKeepsItsDesk(open);
-  await theNodeThatServesThePageCanBeKilled(page, await open());
+  await scene(theHeaderTellsTheTruthInBothTabs, page);
+  await scene(theSearchIsLiveAndPaged, page);
+  await scene(anOutageMisleadsNobody, open);
+  await scene(aSmallPhoneShowsAllAndKeepsItsDesk, open);
+  await scene(theNodeThatServesThePageCanBeKilled, page, await open());
   assert.match(await page.textContent("#torn"), /^0 of \d[\d,]+$/);
 }).finally(() => client.close());

@@ -2,7 +2,7 @@
 // TOKENS is a JSON object with a token for each role, and a `brief` one that soon expires.
 import assert from "node:assert/strict";
 import { connect } from "../src/node.js";
-import { assertFits, LAPTOP, MARKUP, PHONE, shows, withPage } from "./page.js";
+import { assertFits, LAPTOP, MARKUP, PHONE, scene, shows, withPage } from "./page.js";
 
 const url = process.argv[2];
 const tokens = JSON.parse(process.argv[3]);
@@ -283,18 +283,18 @@ await withPage(url, async (page, open) => {
   page.on("request", (request) => request.url().startsWith(url) || strangers.push(request.url()));
   const expiring = await open();
   await signIn(expiring, tokens.brief);
-  await asAdmin(page);
-  await asReaderOnAPhone(await open(PHONE));
-  await asConsole(await open());
-  await asMetrics(await open());
-  await aQueryFromCostsKeepsItsParametersAndSparesOthers(await open(LAPTOP, asOlderBrowser));
-  await aSearchAdmitsThatNamesAreSampled(await open());
-  await aStringDoesNotPassForAnotherType(await open());
-  await aMapDoesNotPassForAVertexOrAnEdge(await open());
-  await aWholeDoubleDoesNotPassForAnInteger(await open());
-  await anOutageHidesNoNoticeAndEndsAPause(open);
-  await aNoticeGoesWithTheRowThatBeliesIt(open);
-  await aNodeThatHangsIsNotShownAsWell(await open());
+  await scene(asAdmin, page);
+  await scene(asReaderOnAPhone, await open(PHONE));
+  await scene(asConsole, await open());
+  await scene(asMetrics, await open());
+  await scene(aQueryFromCostsKeepsItsParametersAndSparesOthers, await open(LAPTOP, asOlderBrowser));
+  await scene(aSearchAdmitsThatNamesAreSampled, await open());
+  await scene(aStringDoesNotPassForAnotherType, await open());
+  await scene(aMapDoesNotPassForAVertexOrAnEdge, await open());
+  await scene(aWholeDoubleDoesNotPassForAnInteger, await open());
+  await scene(anOutageHidesNoNoticeAndEndsAPause, open);
+  await scene(aNoticeGoesWithTheRowThatBeliesIt, open);
+  await scene(aNodeThatHangsIsNotShownAsWell, await open());
   await shows(expiring, "#refusal", "expired");
   assert.doesNotMatch(await expiring.content(), /Load/);
   assert.deepEqual(strangers, []);

@@ -32,6 +32,12 @@ export async function withPage(url, use) {
   }
 }
 
+/** Runs one scene of a long script, and says so: the script's caller gives each its own deadline. */
+export async function scene(play, ...args) {
+  await play(...args);
+  console.log(`done: ${play.name}`);
+}
+
 /** Waits until something that the selector matches is visible with this text. */
 export const shows = (page, selector, hasText) =>
   page.locator(selector, { hasText }).first().waitFor();

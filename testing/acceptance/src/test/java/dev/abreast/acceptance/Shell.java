@@ -47,6 +47,15 @@ final class Shell implements AutoCloseable {
       return out();
     }
 
+    /** The same, for a script that prints a line after each scene. Each has the usual time. */
+    String resultOfScenes() throws Exception {
+      while (process.isAlive()) {
+        String done = out();
+        await(() -> !process.isAlive() || !out().equals(done));
+      }
+      return result();
+    }
+
     /** Waits for text on either stream. */
     Program awaitOutput(String text) throws Exception {
       await(() -> !process.isAlive() || (out() + err()).contains(text));
