@@ -10,6 +10,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.UnaryOperator;
 
 /** Where the commands get a copy of a graph from. */
@@ -25,7 +26,7 @@ final class Backups {
   /** The same, loaded into this process. */
   static Graph fetch(ConnectionOptions connection) throws IOException, InterruptedException {
     try (InputStream in = download(connection)) {
-      return Graph.read(Channels.newChannel(in), GraphOptions.DEFAULT);
+      return Graph.read(Channels.newChannel(in), GraphOptions.DEFAULT, ForkJoinPool.commonPool());
     }
   }
 
@@ -36,7 +37,7 @@ final class Backups {
   static Graph read(Path file, UnaryOperator<ReadableByteChannel> through) throws IOException {
     FileChannel in = FileChannel.open(file);
     try (in) {
-      return Graph.read(through.apply(in), GraphOptions.DEFAULT);
+      return Graph.read(through.apply(in), GraphOptions.DEFAULT, ForkJoinPool.commonPool());
     } catch (IOException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }

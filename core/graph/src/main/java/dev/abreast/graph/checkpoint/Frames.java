@@ -97,7 +97,7 @@ public final class Frames {
   /** Starts on the next envelope, and returns whether it is an increment's. */
   public boolean readStart(ReadableByteChannel channel) throws IOException {
     checksum.reset();
-    if (receive(channel, Long.BYTES + Integer.BYTES).readLong() != MARK) {
+    if (receive(channel, Long.BYTES + Integer.BYTES, frame).readLong() != MARK) {
       throw new IOException("this is not an Abreast checkpoint or backup");
     }
     int version = frame.readInt();
@@ -122,12 +122,17 @@ public final class Frames {
 
   /** The next frame, checked, and about to read its kind. */
   public Bytes read(ReadableByteChannel channel) throws IOException {
-    int length = receive(channel, PREFIX_BYTES).readInt();
+    return read(channel, frame);
+  }
+
+  /** The same, in bytes that the caller may keep. */
+  Bytes read(ReadableByteChannel channel, Bytes into) throws IOException {
+    int length = receive(channel, PREFIX_BYTES, frame).readInt();
     int expected = frame.readInt();
     if (length > 0 && length <= MAX_BYTES) {
-      checksum.update(receive(channel, length).data, 0, length);
+      checksum.update(receive(channel, length, into).data, 0, length);
       if (checksum() == expected) {
-        return frame;
+        return into;
       }
     }
     throw new IOException("the checkpoint is damaged: a checksum does not match");
@@ -139,13 +144,14 @@ public final class Frames {
     }
   }
 
-  private Bytes receive(ReadableByteChannel channel, int length) throws IOException {
-    frame.clear().extend(length);
-    for (ByteBuffer in = ByteBuffer.wrap(frame.data, 0, length); in.hasRemaining(); ) {
+  private static Bytes receive(ReadableByteChannel channel, int length, Bytes into)
+      throws IOException {
+    into.clear().extend(length);
+    for (ByteBuffer in = ByteBuffer.wrap(into.data, 0, length); in.hasRemaining(); ) {
       if (channel.read(in) < 0) {
         throw new EOFException("the checkpoint is cut short");
       }
     }
-    return frame;
+    return into;
   }
 }

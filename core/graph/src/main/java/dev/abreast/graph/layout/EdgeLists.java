@@ -2,6 +2,7 @@ package dev.abreast.graph.layout;
 
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
 
@@ -85,6 +86,11 @@ public final class EdgeLists {
     }
     end = start;
     return false;
+  }
+
+  /** False only if no edge of the current list has a property. */
+  public boolean mayHaveProperties() {
+    return isOutgoing() && (root != 0 || !TreeNode.isPlainLeaf(record.data[treeAt] & 0xFF));
   }
 
   /** Points {@code walk} at a range of the current list. */

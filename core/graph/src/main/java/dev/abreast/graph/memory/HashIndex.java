@@ -1,6 +1,7 @@
 package dev.abreast.graph.memory;
 
 import dev.abreast.model.BrokenInvariant;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -105,6 +106,62 @@ public final class HashIndex {
     }
   }
 
+  /** For an index to which nothing has been added yet. */
+  public Filling startFilling() {
+    return new Filling();
+  }
+
+  /**
+   * Fills a new index in three phases: any threads {@link #add} the entries, any threads {@link
+   * #count} the pages, and one calls {@link #finish}. Nothing else may use the index meanwhile.
+   */
+  public final class Filling {
+    private static final int MOST_PROBES = Scale.of(256, 2);
+
+    /** The entries that found no slot nearby. There are few, if the expected size was right. */
+    private final LongArrayList leftOver = new LongArrayList();
+
+    private Filling() {}
+
+    public void add(int hash, int value) {
+      long page = pageOf(hash);
+      int first = hash & (SLOTS - 1);
+      // The last slot stays empty, so that every search ends.
+      for (int index = first; index < Math.min(first + MOST_PROBES, SLOTS - 1); index++) {
+        long slot = slot(page, index);
+        if (memory.getLong(slot) == EMPTY
+            && memory.compareAndSet(slot, EMPTY, entry(hash, value))) {
+          return;
+        }
+      }
+      synchronized (leftOver) {
+        leftOver.add(entry(hash, value));
+      }
+    }
+
+    public int pages() {
+      return used.length;
+    }
+
+    public void count(int fromPage, int toPage) {
+      for (int page = fromPage; page < toPage; page++) {
+        used[page] = liveEntries(directory.get(page));
+      }
+    }
+
+    public void finish() {
+      leftOver.forEach((long entry) -> HashIndex.this.add(hashOf(entry), (int) entry));
+    }
+  }
+
+  private int liveEntries(long page) {
+    int live = 0;
+    for (int index = 0; index < SLOTS; index++) {
+      live += isLive(memory.getLong(slot(page, index))) ? 1 : 0;
+    }
+    return live;
+  }
+
   /** Returns whether the entry took a slot that was empty. */
   private boolean place(long page, long entry) {
     for (int index = hashOf(entry); ; index++) {
@@ -119,10 +176,7 @@ public final class HashIndex {
   /** Copies the page that holds {@code hash} without its removed entries, into two if need be. */
   private void rebuild(int hash) {
     long old = pageOf(hash);
-    int live = 0;
-    for (int index = 0; index < SLOTS; index++) {
-      live += isLive(memory.getLong(slot(old, index))) ? 1 : 0;
-    }
+    int live = liveEntries(old);
     boolean splits = live > MAX_LIVE_AFTER_REBUILD;
     int depth = splits ? depth(old) + 1 : depth(old);
     BrokenInvariant.check(depth + SLOT_BITS <= Integer.SIZE, "thousands of ids have one hash");
