@@ -6,6 +6,7 @@ import dev.abreast.graph.CommitCodec;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.protocol.RequestJson;
+import dev.abreast.replication.Replication;
 import dev.abreast.server.port.PortCounters;
 import dev.abreast.server.port.SelfSigned;
 import dev.abreast.server.warm.Rehearsal;
@@ -13,6 +14,8 @@ import dev.abreast.server.warm.ScratchCluster;
 import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
@@ -88,6 +91,37 @@ class WarmUpTest {
     assertThat(traffic.isWarmingUp()).isFalse();
     assertThat(bridge.load().full()).isFalse();
     assertThat(node.graph().revision()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"127, true", "128, false"})
+  void aNodeRehearsesWhileALargeCheckpointIsStillLoading(long bytes, boolean waitsAfterwards) {
+    InvocationHandler unready =
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "checkpointBytes" -> bytes;
+              case "ready" -> false;
+              default -> method.invoke(node, arguments);
+            };
+    Class<?>[] types = {Replication.class};
+    var loading = (Replication) Proxy.newProxyInstance(getClass().getClassLoader(), types, unready);
+    var early =
+        new WarmUp(
+            loading,
+            engine,
+            traffic,
+            2,
+            1,
+            () -> 0,
+            () -> Long.MAX_VALUE,
+            () -> 0,
+            new CrashMark(folder));
+
+    early.runIfDue();
+    addVertex(1);
+    addVertex(2);
+
+    assertThat(early.holdsNodeBack()).isEqualTo(waitsAfterwards);
   }
 
   @Test

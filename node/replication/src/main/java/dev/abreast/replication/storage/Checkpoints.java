@@ -1,5 +1,6 @@
 package dev.abreast.replication.storage;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,6 +195,12 @@ public final class Checkpoints {
       }
     }
     return number;
+  }
+
+  /** The size of all the files, drafts too. One that is deleted meanwhile counts as empty. */
+  public long bytes() {
+    File[] files = folder.toFile().listFiles();
+    return files == null ? 0 : Stream.of(files).mapToLong(File::length).sum();
   }
 
   public boolean isEmpty() throws IOException {
