@@ -64,8 +64,12 @@ start_job() {
   # Job control gives it a process group, and leaves it the signals that tests send.
   set -m
   (
-    taskset -cp "$list" $BASHPID >/dev/null
-    [ "${pool_of[$1]}" = free_cores ] || renice --priority 19 $BASHPID >/dev/null || true
+    if [ "${pool_of[$1]}" = free_cores ]; then
+      taskset -cp "$list" $BASHPID >/dev/null
+    else
+      # It runs wherever a core is idle, and tells its JVMs how many to use.
+      renice --priority 19 $BASHPID >/dev/null || true
+    fi
     set +m
     run_logged "$1"
   ) </dev/null &

@@ -28,7 +28,9 @@ class NodePageTest extends WithTenants {
     var brief = shell.abreast("token", "--secret-file", "secret", "--role", "read", "--seconds", 8);
     tokens.put("brief", brief.result().strip());
     String json = JsonMapper.shared().writeValueAsString(tokens);
-    shell.start("node", BROWSER.resolve("node-page.js"), "http://127.0.0.1:" + port, json).resultOfScenes();
+    shell
+        .start("node", BROWSER.resolve("node-page.js"), "http://127.0.0.1:" + port, json)
+        .resultOfScenes();
   }
 
   @Test
