@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.graph.Definitions;
 import dev.abreast.kit.check.GroupChecker.State;
 import dev.abreast.live.terms.Caller;
-import dev.abreast.live.terms.Roster;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.MemberUpdate;
@@ -247,7 +246,10 @@ final class ResumeTest {
     order.forEach(name -> params.put(name, value));
     var members = new LinkedHashMap<String, Member>();
     order.forEach(name -> members.put(name, new Member("RETURN $a AS a, $b AS b", params)));
-    return Roster.of(node.engine.context.planner, members, Caller.ANONYMOUS, Definitions.NONE)
+    return node.engine
+        .context
+        .resolver
+        .resolve(members, Caller.ANONYMOUS, Definitions.NONE)
         .fingerprint("test");
   }
 }

@@ -99,28 +99,20 @@ final class Cursor {
   }
 
   /**
-   * Work that any thread may do, which throws {@code too_large} unless the members that a modify
-   * would send whole fit one push.
+   * Work that any thread may do, which throws {@code too_large} unless some members fit one push
+   * whole.
    */
-  Runnable sizeCheck(Roster next, Cut cut) {
-    @Nullable Version[] held = null;
-    if (versions != null) {
-      held = new Version[next.size()];
-      for (int slot = 0; slot < next.size(); slot++) {
-        held[slot] = roster.slotOf(next.panel(slot)) < 0 ? null : cut.versions()[slot];
-      }
-    }
-    var base = held;
-    return () -> encode(next, next.namesAsJson(), base, cut, new byte[next.size()][]);
+  Runnable sizeCheck(Roster some, Cut cut) {
+    return () -> encode(some, some.namesAsJson(), null, cut, new byte[some.size()][]);
   }
 
   /** Accepts a modify, which the next push carries out. */
   void modify(Roster next, String nextFingerprint) {
     if (versions != null) {
+      int[] old = next.slotsIn(roster);
       @Nullable Version[] kept = new Version[next.size()];
       for (int slot = 0; slot < next.size(); slot++) {
-        int old = roster.slotOf(next.panel(slot));
-        kept[slot] = old < 0 ? null : versions[old];
+        kept[slot] = old[slot] < 0 ? null : versions[old[slot]];
       }
       versions = kept;
     }

@@ -1,9 +1,12 @@
 package dev.abreast.live.console;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.context.Context;
 import dev.abreast.live.cut.Cut;
 import dev.abreast.live.cut.Mailbox;
+import dev.abreast.live.cut.Version;
 import dev.abreast.live.read.Call;
 import dev.abreast.live.terms.Refusals;
 import dev.abreast.live.terms.Roster;
@@ -17,9 +20,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The modifies of one subscription, which are answered in order. Its lane's thread owns it.
  *
- * <p>A group on the coordinator never changes its members, so a modify is tried as a second group
- * beside the one that the console has. It is accepted once that group has a cut whose new members
- * fit a push. Until then the old group goes on, and any failure is the modify's alone.
+ * <p>The members that a modify sets are first tried as a group of their own, beside the one that
+ * the console has. It is accepted once that has a cut which fits a push. Until then the old group
+ * goes on, and any failure is the modify's alone. The other members are tried too only if the next
+ * push is a snapshot, which must hold them all.
  */
 final class Modifies {
   /** Modifies past this many unanswered ones end the group as overloaded. */
@@ -38,12 +42,15 @@ final class Modifies {
   private record Asked(Request request, long queuedMillis) {}
 
   /**
-   * The group that a modify would make.
+   * What a modify would make of a group.
    *
-   * @param growthBytes how much more its queries and parameters take than the old group's
+   * @param binding what the members that it sets were resolved by
+   * @param growthBytes how much more the queries and parameters take than before
    */
-  record Trial(
-      Roster roster, String fingerprint, long growthBytes, Mailbox<Subscription> mailbox) {}
+  record Proposal(Roster old, Roster next, String fingerprint, Binding binding, long growthBytes) {}
+
+  /** The members that are being tried for a proposal. */
+  private record Trial(Proposal proposal, Roster members, Mailbox<Subscription> mailbox) {}
 
   private final Subscription subscription;
   private final Lane lane;
@@ -111,6 +118,10 @@ final class Modifies {
     }
   }
 
+  boolean isIdle() {
+    return call == null && waiting.isEmpty();
+  }
+
   private static long weigh(Request.Modify modify) {
     return RequestMemory.weigh(modify.set())
         + RequestMemory.weigh(modify.skipped())
@@ -120,28 +131,31 @@ final class Modifies {
   private void plan(Request.Modify modify, Roster old) {
     setBytes = weigh(modify);
     call = new Call(failure -> subscription.onLane(() -> refuse(failure)), () -> {});
-    lane.services.reads.plan(
+    var binding = new Binding(subscription.console.caller(), context.graph.definitions());
+    lane.services.reads.planPromptly(
         modify.set(),
         modify.skipped(),
-        subscription.console.caller(),
+        binding.caller(),
         subscription.console.account,
         call,
         set -> {
-          Roster next = old.modified(set, modify.drop());
-          String fingerprint = next.fingerprint(context.cluster.clusterId());
-          long growthBytes = RequestMemory.weigh(next.asked()) - RequestMemory.weigh(old.asked());
-          subscription.onLane(() -> tryOut(next, fingerprint, growthBytes));
+          Roster.Change change = old.modified(set, modify.drop());
+          var proposal =
+              new Proposal(
+                  old,
+                  change.next(),
+                  change.next().fingerprint(context.cluster.clusterId()),
+                  binding,
+                  RequestMemory.weigh(set.asked()) - RequestMemory.weigh(change.gone().asked()));
+          subscription.onLane(() -> tryOut(proposal, set));
         });
   }
 
-  private void tryOut(Roster next, String fingerprint, long growthBytes) {
+  private void tryOut(Proposal proposal, Roster set) {
+    Roster members = requireNonNull(subscription.cursor()).needsSnapshot() ? proposal.next : set;
     trial =
-        new Trial(
-            next,
-            fingerprint,
-            growthBytes,
-            new Mailbox<>(lane.post, subscription, context.nowMillis()));
-    lane.services.coordinator.open(next, subscription.console.account, trial.mailbox);
+        new Trial(proposal, members, new Mailbox<>(lane.post, subscription, context.nowMillis()));
+    lane.services.coordinator.open(members, subscription.console.account, trial.mailbox);
   }
 
   /** Looks whether the next may start, or the group on trial has failed or has its first cut. */
@@ -162,41 +176,41 @@ final class Modifies {
       return;
     }
     measuring = true;
-    Runnable check = at.sizeCheck(tried.roster, cut);
-    if (rowsToEncode(at, tried.roster, cut) > context.options.pacing().sliceWork()) {
+    Runnable check = at.sizeCheck(tried.members, cut);
+    if (rowsToEncode(cut) > context.options.pacing().sliceWork()) {
       Runnable measure =
           () -> {
             check.run();
-            subscription.onLane(() -> accept(tried, cut));
+            subscription.onLane(() -> accept(tried));
           };
       context.slowLane.execute(() -> running.step(measure));
     } else {
       running.step(check);
       if (!running.hasEnded()) {
-        accept(tried, cut);
+        accept(tried);
       }
     }
   }
 
-  /** Of the members that would go whole. A first evaluation has usually encoded them already. */
-  private static long rowsToEncode(Cursor at, Roster next, Cut cut) {
+  /** A first evaluation has usually encoded them already. */
+  private static long rowsToEncode(Cut cut) {
     long rows = 0;
-    for (int slot = 0; slot < next.size(); slot++) {
-      if (at.needsSnapshot() || at.roster().slotOf(next.panel(slot)) < 0) {
-        rows += cut.versions()[slot].encodings.rowsToEncode(null);
-      }
+    for (Version version : cut.versions()) {
+      rows += version.encodings.rowsToEncode(null);
     }
     return rows;
   }
 
-  private void accept(Trial tried, Cut cut) {
+  private void accept(Trial tried) {
     Failure failure = tried.mailbox.failure();
     if (failure != null) {
       refuse(failure);
       return;
     }
-    finish(setBytes - tried.growthBytes);
-    subscription.moveTo(tried, cut);
+    finish(setBytes - tried.proposal.growthBytes);
+    subscription.carryOut(tried.proposal);
+    // Only now, so that the new views never lack a user.
+    lane.services.coordinator.close(tried.mailbox);
   }
 
   private void refuse(Failure failure) {

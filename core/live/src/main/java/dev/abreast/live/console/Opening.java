@@ -14,6 +14,7 @@ import dev.abreast.model.Freshness;
 import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.Request;
 import dev.abreast.view.Result;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,7 @@ final class Opening {
   }
 
   void start() {
-    reads.plan(request.members(), caller, client, call, this::awaitFresh);
+    reads.planPromptly(request.members(), List.of(), caller, client, call, this::awaitFresh);
   }
 
   private void awaitFresh(Roster roster) {

@@ -205,8 +205,29 @@ public final class Reads {
     onSlowLane(client, call, () -> resolveOrCatchUp(members, caller, client, call, prepare));
   }
 
-  /** The same, but the call first fails for a fault in any of {@code checked}, which never run. */
-  public void plan(
+  /**
+   * The same, but on this thread if the members are few and small, and need nothing parsed, planned
+   * or built. That costs less than waking another. The call first fails for a fault in any of
+   * {@code checked}, which never run.
+   */
+  public void planPromptly(
+      Map<String, Member> members,
+      List<Member> checked,
+      Caller caller,
+      Account client,
+      Call call,
+      Consumer<Roster> next) {
+    call.step(() -> {
+      Roster ready = checked.isEmpty() ? QuickPlanning.of(context, members, caller) : null;
+      if (ready == null) {
+        plan(members, checked, caller, client, call, next);
+      } else {
+        next.accept(ready);
+      }
+    });
+  }
+
+  private void plan(
       Map<String, Member> members,
       List<Member> checked,
       Caller caller,
@@ -283,8 +304,8 @@ public final class Reads {
     Predicate<Map.Entry<String, Member>> resolveOne =
         member -> {
           try {
-            Map<String, Member> alone = Map.of(member.getKey(), member.getValue());
-            panels.addAll(Roster.of(context.planner, alone, caller, definitions).panels());
+            panels.add(
+                context.resolver.resolve(member.getKey(), member.getValue(), caller, definitions));
             return true;
           } catch (AbreastException refused) {
             refuse.accept(refused.failure());
@@ -292,7 +313,7 @@ public final class Reads {
           }
         };
     new Slices<>(context, call, members.entrySet(), resolveOne)
-        .start(() -> next.accept(new Roster(List.copyOf(panels))));
+        .start(() -> next.accept(new Roster(panels)));
   }
 
   private void onSlowLane(Account client, Call call, Runnable step) {
@@ -413,7 +434,7 @@ public final class Reads {
     Roster roster =
         planned.isCurrent(caller, definitions)
             ? planned
-            : Roster.of(context.planner, query.members(), caller, definitions);
+            : context.resolver.resolve(query.members(), caller, definitions);
     Consumer<@Nullable Result[]> done =
         results -> {
           var members = new LinkedHashMap<String, MemberResult>();

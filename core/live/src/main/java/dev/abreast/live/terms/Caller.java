@@ -5,6 +5,7 @@ import dev.abreast.cypher.Coverage;
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
+import dev.abreast.cypher.Signature;
 import dev.abreast.cypher.WriteRules;
 import dev.abreast.cypher.value.ValueType;
 import dev.abreast.graph.Definitions;
@@ -83,7 +84,8 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
         : definitions.revisionOf(asked.name());
   }
 
-  public Member resolve(Member asked, Definitions definitions, Function<Member, Query> parser) {
+  public Member resolve(
+      Member asked, Definitions definitions, Function<Member, ? extends Signature> parser) {
     if (listsConstraints(asked)) {
       return bindText(ConstraintListing.of(asked, definitions.constraints()), parser);
     }
@@ -99,6 +101,22 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
         name == null ? withRight(asked) : find(asked, Definition.Query.class, definitions).member();
     Member confined = confine(text, policiesFor(asked, definitions), useOf(asked));
     return bind(confined, parser.apply(confined), asked.params());
+  }
+
+  /**
+   * As {@link #resolve}, for a named query that it has resolved before, for a caller of this kind
+   * and by the same definitions.
+   *
+   * @param unbound what the parser was given then, which depends on no claim and no parameter
+   */
+  Member call(
+      Definition definition, Member unbound, Signature query, Map<String, @Nullable Object> given) {
+    requireTypes(definition, given);
+    return bind(unbound, query, given);
+  }
+
+  boolean isBound() {
+    return this == BOUND;
   }
 
   /** An own query depends on that claim, so its group ends when a token comes without it. */
@@ -178,7 +196,7 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
   }
 
   /** Gives the caller's own text the claims that it reads. */
-  public Member bindText(Member asked, Function<Member, Query> parser) {
+  public Member bindText(Member asked, Function<Member, ? extends Signature> parser) {
     if (isConfined) {
       throw new AbreastException(
           ErrorCode.FORBIDDEN, "a console sends no query text; give the \"name\" of a query");
@@ -191,7 +209,7 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
   }
 
   /** Adds what a query reads and has no value for: claims, and parameters out of {@code given}. */
-  public Member bind(Member member, Query query, Map<String, @Nullable Object> given) {
+  public Member bind(Member member, Signature query, Map<String, @Nullable Object> given) {
     refuseClaimsIn(given);
     if (isConfined && query.objection() != null) {
       throw new AbreastException(

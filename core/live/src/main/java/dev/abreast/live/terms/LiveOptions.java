@@ -65,6 +65,11 @@ public record LiveOptions(
       return stretchChanges / 2;
     }
 
+    /** How large a request may be, in bytes, for a socket's thread to plan it. */
+    public long quickBytes() {
+      return 8 * sliceWork;
+    }
+
     /** How many changes of a batch are listed at once. */
     public int pieceChanges() {
       return Math.ceilDiv(inboxChanges, 4);

@@ -9,6 +9,7 @@ import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.Types;
 import dev.abreast.cypher.value.ValueType;
 import dev.abreast.view.terms.PlanningWork;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -113,11 +114,15 @@ public record Answer(Types type, @Nullable Boolean truth, @Nullable String name)
 
   /** The value of a question whose answer is known. */
   public static @Nullable Object valueOf(Expr expr, @Nullable Object[] arguments) {
-    List<@Nullable Object> operands =
-        expr.children().stream().<@Nullable Object>map(each -> valueOf(each, arguments)).toList();
+    if (expr instanceof Expr.Parameter(int index)) {
+      return arguments[index];
+    }
+    List<@Nullable Object> operands = new ArrayList<>(2);
+    for (Expr child : expr.children()) {
+      operands.add(valueOf(child, arguments));
+    }
     return switch (expr) {
       case Expr.Literal(var value) -> value;
-      case Expr.Parameter(int index) -> arguments[index];
       case Expr.Property(_, String name) when operands.getFirst() instanceof Map<?, ?> map ->
           map.get(name);
       case Expr.Property _ when operands.getFirst() == null -> null;
