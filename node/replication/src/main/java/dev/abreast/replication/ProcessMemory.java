@@ -35,6 +35,17 @@ public final class ProcessMemory {
     }
   }
 
+  /** Whether a third of the memory is unused, both by this process and by all on the machine. */
+  public static boolean isPlentiful() {
+    try {
+      String all = Files.readString(Path.of("/proc/meminfo"));
+      return kibibytes(all, "MemAvailable") > kibibytes(all, "MemTotal") / 3
+          && spareBytes() > limitBytes() / 3;
+    } catch (IOException | UncheckedIOException _) {
+      return false;
+    }
+  }
+
   private static long machineBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }

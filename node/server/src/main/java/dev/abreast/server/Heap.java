@@ -4,6 +4,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +24,15 @@ final class Heap {
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final HeapSize size = new HeapSize(limitBytes);
   private final @Nullable HeapPages pages = isSet("UseZGC") ? new HeapPages() : null;
+  private final BooleanSupplier hasIdleMemory;
   private long softLimitBytes;
   private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
   private long measuredNanos = System.nanoTime();
 
-  Heap() {
-    fit(0);
+  /** Takes more than it needs only while {@code hasIdleMemory} says so. */
+  Heap(BooleanSupplier hasIdleMemory) {
+    this.hasIdleMemory = hasIdleMemory;
+    fit(0, 0);
   }
 
   /** The limit in the terms of the engine's estimates, which take a reference to be four bytes. */
@@ -46,17 +50,26 @@ final class Heap {
     measuredNanos = nanos;
   }
 
-  /** Suits the heap to views of this estimated size, a step at a time. One thread calls it. */
-  void fit(long viewBytes) {
-    long wanted = size.forViews(viewBytes);
+  /** Suits the heap to views and a graph of these sizes, a step at a time. One thread calls it. */
+  void fit(long viewBytes, long graphBytes) {
+    long wanted = size.needed(viewBytes);
+    if (pages != null) {
+      // Room for a commit that advances most views at once, or for a failed node's consoles.
+      long burstBytes = viewBytes / 2 * 3;
+      boolean hasViews = viewBytes >= STEP_BYTES;
+      long ample = size.ample(viewBytes);
+      long ready = hasViews ? wanted + burstBytes : 0;
+      long spare = Math.max(size.readyFor(graphBytes), hasViews ? ample + burstBytes : 0);
+      if (spare > Math.max(ready, pages.preparedBytes()) && hasIdleMemory.getAsBoolean()) {
+        ready = spare;
+      }
+      pages.prepareToward(Math.min(limitBytes, ready), !hasViews);
+      // Garbage may fill what the node holds anyway, but nobody waits for more to be had.
+      wanted = Math.clamp(pages.preparedBytes() - burstBytes, wanted, ample);
+    }
     if (Math.abs(wanted - softLimitBytes) >= STEP_BYTES) {
       softLimitBytes = wanted;
       jvm.setVMOption("SoftMaxHeapSize", Long.toString(wanted));
-    }
-    // Room for a commit that advances most views at once, or for a failed node's consoles.
-    long burstBytes = viewBytes / 2 * 3;
-    if (pages != null) {
-      pages.prepareToward(viewBytes < STEP_BYTES ? 0 : Math.min(limitBytes, wanted + burstBytes));
     }
   }
 

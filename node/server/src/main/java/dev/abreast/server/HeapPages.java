@@ -26,6 +26,7 @@ final class HeapPages {
   private static final long NEAR_BYTES = 256L << 20;
 
   private static final long STEP_BYTES = 4L << 20;
+  private static final long IDLE_STEP_BYTES = 16L << 20;
   private static final long HASTY_STEP_BYTES = 64L << 20;
 
   private int descriptor;
@@ -47,14 +48,21 @@ final class HeapPages {
   /**
    * Takes one step toward having prepared the heap as it is, and its growth to this size. Steps are
    * short while the heap has room, since taking much memory at once stalls a virtual machine.
+   *
+   * @param isIdle whether few consoles would notice the work
    */
-  void prepareToward(long bytes) {
+  void prepareToward(long bytes, boolean isIdle) {
     long heapBytes = Runtime.getRuntime().totalMemory();
-    long step = preparedBytes - heapBytes < NEAR_BYTES ? HASTY_STEP_BYTES : STEP_BYTES;
+    long usualStep = isIdle ? IDLE_STEP_BYTES : STEP_BYTES;
+    long step = preparedBytes - heapBytes < NEAR_BYTES ? HASTY_STEP_BYTES : usualStep;
     long end = Math.min(Math.max(bytes, heapBytes), Math.min(preparedBytes + step, fileBytes));
     for (; preparedBytes + HUGE_PAGE_BYTES <= end; preparedBytes += HUGE_PAGE_BYTES) {
       Linux.fillAsHugePage(descriptor, preparedBytes);
     }
+  }
+
+  long preparedBytes() {
+    return preparedBytes;
   }
 
   static Optional<Path> file() throws IOException {

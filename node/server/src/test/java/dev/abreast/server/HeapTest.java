@@ -3,6 +3,7 @@ package dev.abreast.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -11,32 +12,39 @@ class HeapTest {
   private static final long MIB = 1L << 20;
 
   @Test
-  void memoryIsPreparedOnlyForManyViewsAndTheHeapThenGrowsIntoIt() throws Exception {
-    Heap heap = new Heap();
-    fitFully(heap, 40 * MIB);
+  void memoryIsPreparedOnlyForManyViewsOrOnAnIdleMachineAndTheHeapThenGrowsIntoIt()
+      throws Exception {
+    var isIdle = new AtomicBoolean();
+    Heap heap = new Heap(isIdle::get);
+    fitFully(heap, 40 * MIB, 250 * MIB);
     assertThat(heldBytes()).isLessThan(512 * MIB);
 
-    fitFully(heap, 100 * MIB);
+    fitFully(heap, 100 * MIB, 250 * MIB);
     assertThat(heldBytes()).isBetween(1245 * MIB, 1265 * MIB);
 
     byte[] large = new byte[(int) (300 * MIB)];
     assertThat(Runtime.getRuntime().totalMemory()).isGreaterThan(large.length);
     // The system may take back pages that were only read, so the count can dip and recover.
     assertThat(heldBytes()).isBetween(1245 * MIB, 1265 * MIB);
+
+    isIdle.set(true);
+    fitFully(heap, 100 * MIB, 250 * MIB);
+    long forGraph = Math.min(1500 * MIB, Runtime.getRuntime().maxMemory() / 2);
+    assertThat(heldBytes()).isBetween(forGraph - 20 * MIB, Math.max(forGraph, 1265 * MIB));
   }
 
   @Test
   void preparingPagesThatAreInUseChangesNoObject() {
     long[] numbers = LongStream.range(0, 4 * MIB).toArray();
 
-    fitFully(new Heap(), 0);
+    fitFully(new Heap(() -> true), 0, 0);
 
     assertThat(LongStream.range(0, 4 * MIB).allMatch(i -> numbers[(int) i] == i)).isTrue();
   }
 
-  private static void fitFully(Heap heap, long viewBytes) {
+  private static void fitFully(Heap heap, long viewBytes, long graphBytes) {
     for (int step = 0; step < 300; step++) {
-      heap.fit(viewBytes);
+      heap.fit(viewBytes, graphBytes);
     }
   }
 
