@@ -3,6 +3,7 @@ package dev.abreast.replication.peer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -56,7 +57,11 @@ public final class TlsFiles {
       PrivateKey key = keys.generatePrivate(encoded);
       return SslContextBuilder.forServer(key, chain)
           .sslProvider(suitsBoringSsl(key, chain) ? SslProvider.OPENSSL : SslProvider.JDK)
-          .option(OpenSslContextOption.USE_TASKS, false);
+          .option(OpenSslContextOption.USE_TASKS, false)
+          // Netty would compress the chain anew for each handshake, to save a few hundred bytes.
+          .option(
+              OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+              OpenSslCertificateCompressionConfig.newBuilder().build());
     } catch (GeneralSecurityException e) {
       throw notAPair(certificateChain, privateKey);
     }
