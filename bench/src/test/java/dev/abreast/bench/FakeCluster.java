@@ -152,7 +152,8 @@ final class FakeCluster implements AutoCloseable {
                 false,
                 false,
                 null,
-                Protocol.NONE));
+                Protocol.NONE,
+                Protocol.SILENCE_MILLIS));
         var _ =
             context
                 .executor()

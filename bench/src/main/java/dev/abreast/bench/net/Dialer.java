@@ -38,8 +38,7 @@ import javax.net.ssl.SSLException;
 
 /** Opens sockets to a target's nodes, and owns the threads that read them. */
 public final class Dialer implements AutoCloseable {
-  /** A node breaks a silence within a second. */
-  private static final int SILENCE_MILLIS = 2000;
+  private static final int SILENCE_MILLIS = (int) Protocol.SILENCE_MILLIS;
 
   private static final int SLOW_SILENCE_MILLIS = 10_000;
   private static final int SLOW_BUFFER_BYTES = 4096;
@@ -151,7 +150,7 @@ public final class Dialer implements AutoCloseable {
       headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + target.token());
     }
     String scheme = Target.isSecure(url) ? "wss://" : "ws://";
-    String path = Protocol.WEBSOCKET_PATH + "?" + Protocol.HANDOVER_PARAMETER + "=1";
+    String path = Protocol.WEBSOCKET_PATH + "?" + Protocol.OFFERS;
     return WebSocketClientProtocolConfig.newBuilder()
         .webSocketUri(scheme + url.getRawAuthority() + path)
         .customHeaders(headers)

@@ -54,7 +54,8 @@ final class Forerunner implements Socket.Listener {
       return;
     }
     switch (ResponseJson.decode(json, 0, json.length)) {
-      case Response.Hello _ -> {
+      case Response.Hello hello -> {
+        socket.agreeTo(hello);
         isWelcome = true;
         requests.forEach(socket::write);
         socket.flush();

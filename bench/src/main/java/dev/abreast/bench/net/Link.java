@@ -217,6 +217,9 @@ public final class Link {
     URI home = greeting != null ? node : nodes.spreadFrom(node, hello);
     greeting = hello;
     if (home.equals(node)) {
+      if (attempt != null && attempt.socket != null) {
+        attempt.socket.agreeTo(hello);
+      }
       up = true;
       owner.onUp();
     } else {

@@ -1,6 +1,7 @@
 package dev.abreast.bench.net;
 
 import dev.abreast.bench.measure.Clock;
+import dev.abreast.protocol.Response;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -8,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.timeout.ReadTimeoutException;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,21 @@ public final class Socket {
 
   public void flush() {
     channel.flush();
+  }
+
+  /** From now on, waits out a silence as long as this greeting asks, if it didn't already. */
+  void agreeTo(Response.Hello hello) {
+    Runnable lengthen =
+        () -> {
+          ReadTimeoutHandler timer = channel.pipeline().get(ReadTimeoutHandler.class);
+          if (timer != null && timer.getReaderIdleTimeInMillis() < hello.silenceMillis()) {
+            var longer = new ReadTimeoutHandler(hello.silenceMillis(), TimeUnit.MILLISECONDS);
+            channel.pipeline().replace(timer, null, longer);
+          }
+        };
+    if (channel.isActive()) {
+      channel.eventLoop().execute(lengthen);
+    }
   }
 
   /** From now on, reads one buffer a second, or else whatever arrives. */

@@ -53,8 +53,8 @@ final class JdkSocket implements Environment.Socket, WebSocket.Listener {
   static JdkSocket open(
       HttpClient http, URI node, Executor clientThread, Environment.SocketListener listener) {
     var socket = new JdkSocket(clientThread, listener);
-    String handover = (node.getRawQuery() == null ? "?" : "&") + Protocol.HANDOVER_PARAMETER + "=1";
-    var address = URI.create(NodeDirectory.socketAt(node) + handover);
+    String offers = (node.getRawQuery() == null ? "?" : "&") + Protocol.OFFERS;
+    var address = URI.create(NodeDirectory.socketAt(node) + offers);
     WebSocket.Builder builder = http.newWebSocketBuilder().connectTimeout(OPEN_TIMEOUT);
     socket.reportFailure(resolve(address).thenCompose(found -> builder.buildAsync(found, socket)));
     return socket;

@@ -51,7 +51,7 @@ final class IdleTimers {
     }
     listeners[slot] = listener;
     visitSoon(slot);
-    spoke(slot);
+    silences.add(slot, thread.nanoTime());
     if (!sweeping) {
       sweepLater();
     }
@@ -70,6 +70,11 @@ final class IdleTimers {
 
   void spoke(int slot) {
     silences.begin(slot, thread.nanoTime());
+  }
+
+  /** A client that waits out longer silences has made a request. */
+  void heardFromPatient(int slot) {
+    silences.lengthenLater(slot, thread.nanoTime());
   }
 
   private void sweep() {

@@ -17,6 +17,18 @@ final class Silences {
   /** The protocol has a silence last for 0.5 to 1 s. */
   private static final int LONGEST_SWEEPS = 46;
 
+  /** How long a patient client waits. It has as long as any other to spare for a late node. */
+  static final long PATIENT_MILLIS = 3000;
+
+  private static final int LONGEST_PATIENT_SWEEPS = 96;
+
+  /**
+   * A silence that begins this soon after a request is never a long one. A client holds a query
+   * back from the next node if the last one gave a sign of life half a second into it, and then
+   * fell silent.
+   */
+  private static final long AFTER_REQUEST_NANOS = MILLISECONDS.toNanos(500);
+
   private static final int MOST_SWEEPS_EARLY = 20;
 
   /** So many in one sweep are never a crowd. */
@@ -25,6 +37,10 @@ final class Silences {
   private static final long NEVER_NANOS = Long.MAX_VALUE / 2;
 
   private long[] endNanos = new long[16];
+
+  /** When each slot's silences begin to be long ones. */
+  private long[] patientNanos = new long[16];
+
   private int slots;
 
   /** How many silences end in this sweep, in the next, and so on. */
@@ -40,18 +56,34 @@ final class Silences {
   private int quota;
 
   /** A new slot must be the next one. */
-  void begin(int slot, long nowNanos) {
+  void add(int slot, long nowNanos) {
     if (slot == slots && slots++ == endNanos.length) {
       endNanos = Arrays.copyOf(endNanos, 2 * slot);
+      patientNanos = Arrays.copyOf(patientNanos, 2 * slot);
     }
-    endNanos[slot] = nowNanos + LONGEST_SWEEPS * SWEEP_NANOS;
+    patientNanos[slot] = nowNanos + NEVER_NANOS;
+    begin(slot, nowNanos);
+  }
+
+  void begin(int slot, long nowNanos) {
+    int sweeps = nowNanos - patientNanos[slot] < 0 ? LONGEST_SWEEPS : LONGEST_PATIENT_SWEEPS;
+    endNanos[slot] = nowNanos + sweeps * SWEEP_NANOS;
+  }
+
+  /** Makes the slot's silences long ones, once the request that has just come is not a new one. */
+  void lengthenLater(int slot, long nowNanos) {
+    patientNanos[slot] = nowNanos + AFTER_REQUEST_NANOS;
+    long shortEndNanos = nowNanos + LONGEST_SWEEPS * SWEEP_NANOS;
+    if (endNanos[slot] - shortEndNanos > 0) {
+      endNanos[slot] = shortEndNanos;
+    }
   }
 
   void forget(int slot, long nowNanos) {
     endNanos[slot] = nowNanos + NEVER_NANOS;
   }
 
-  /** All slots, in the order in which their silences began. */
+  /** All slots, in the order in which their silences must end. */
   int[] longestFirst() {
     int[] order = IntStream.range(0, slots).toArray();
     IntArrays.unstableSort(order, (a, b) -> Long.signum(endNanos[a] - endNanos[b]));

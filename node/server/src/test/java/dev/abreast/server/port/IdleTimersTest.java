@@ -82,6 +82,44 @@ class IdleTimersTest implements SessionThread {
   }
 
   @Test
+  void aPatientClientsSilencesAreLongExceptJustAfterItsRequests() {
+    var timers = new IdleTimers(this, () -> 0);
+    List<Long> broken = new ArrayList<>();
+    int slot = timers.add(silent -> silent && broken.add(unixMillis()) ? 1 : 0);
+
+    timers.heardFromPatient(slot);
+    sweepUntil(400);
+    timers.spoke(slot);
+    sweepUntil(5500);
+    timers.heardFromPatient(slot);
+    sweepUntil(9000);
+
+    assertThat(broken).containsExactly(1320L, 3240L, 5160L, 6420L, 8340L);
+  }
+
+  @Test
+  void aSlotThatWasAPatientClientsHasShortSilencesForTheNext() {
+    var timers = new IdleTimers(this, () -> 0);
+    int slot = timers.add(_ -> 0);
+    timers.heardFromPatient(slot);
+    sweepUntil(1000);
+    timers.remove(slot);
+    List<Long> broken = new ArrayList<>();
+
+    assertThat(timers.add(silent -> silent && broken.add(unixMillis()) ? 1 : 0)).isEqualTo(slot);
+    sweepUntil(3000);
+
+    assertThat(broken).containsExactly(1920L, 2840L);
+  }
+
+  private void sweepUntil(long millis) {
+    while (unixMillis() < millis) {
+      nanos += MILLISECONDS.toNanos(20);
+      sweep.run();
+    }
+  }
+
+  @Test
   void afterAStallTheLongestSilencesAreBrokenFirst() {
     var timers = new IdleTimers(this, () -> 0);
     List<Integer> broken = new ArrayList<>();
