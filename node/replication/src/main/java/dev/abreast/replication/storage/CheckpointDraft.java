@@ -6,13 +6,17 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checkpoint while one thread writes its body. Closing it before {@link #commit} leaves no trace.
@@ -24,19 +28,26 @@ public final class CheckpointDraft implements WritableByteChannel {
   /** Flushing in small steps keeps the log's fsync from queueing behind a mass of dirty pages. */
   private static final int CHUNKS_PER_LATE_FLUSH = 4;
 
+  /** A node that takes a copy has no log to spare meanwhile, and writes on during each flush. */
+  private static final int CHUNKS_PER_COPY_FLUSH = 32;
+
   private final Checkpoints owner;
   private final Path file;
   private final FileChannel channel;
   private final long parent;
-  private final LongPredicate isLate;
+
+  /** Null for a draft that is written at full speed. */
+  private final @Nullable LongPredicate isLate;
+
   private final ByteBuffer chunk = ByteBuffer.allocateDirect(CHUNK_HEADER_BYTES + CHUNK_BYTES);
   private final ByteBuffer header;
+  private CompletableFuture<Void> flush = CompletableFuture.completedFuture(null);
   private long chunks;
   private long bodyBytes;
   private long workingSinceNanos = System.nanoTime();
 
   CheckpointDraft(
-      Checkpoints owner, Path file, long parent, ByteBuffer header, LongPredicate isLate)
+      Checkpoints owner, Path file, long parent, ByteBuffer header, @Nullable LongPredicate isLate)
       throws IOException {
     this.owner = owner;
     this.file = file;
@@ -64,9 +75,10 @@ public final class CheckpointDraft implements WritableByteChannel {
   public long commit() throws IOException {
     writeChunk();
     Disk.write(channel, header.duplicate(), 0);
+    awaitFlush();
     channel.force(true);
     channel.close();
-    return owner.publish(file, parent, !isLate.test(bodyBytes));
+    return owner.publish(file, parent, isLate != null && !isLate.test(bodyBytes));
   }
 
   long bodyBytes() {
@@ -92,12 +104,36 @@ public final class CheckpointDraft implements WritableByteChannel {
     chunk.clear().position(CHUNK_HEADER_BYTES);
     chunks++;
     bodyBytes += length;
-    if (length == CHUNK_BYTES && !isLate.test(bodyBytes)) {
+    if (isLate == null) {
+      if (chunks % CHUNKS_PER_COPY_FLUSH == 0) {
+        awaitFlush();
+        flush = CompletableFuture.runAsync(this::force, Thread::startVirtualThread);
+      }
+    } else if (length == CHUNK_BYTES && !isLate.test(bodyBytes)) {
       channel.force(false);
       LockSupport.parkNanos(workingSinceNanos + CHUNK_NANOS - System.nanoTime());
     } else if (chunks % CHUNKS_PER_LATE_FLUSH == 0) {
       channel.force(false);
     }
     workingSinceNanos = System.nanoTime();
+  }
+
+  private void force() {
+    try {
+      channel.force(false);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The system reports a failed write to only one flush, so the outcome of each counts. */
+  private void awaitFlush() throws IOException {
+    try {
+      flush.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof UncheckedIOException failure
+          ? failure.getCause()
+          : new IOException(e.getCause());
+    }
   }
 }

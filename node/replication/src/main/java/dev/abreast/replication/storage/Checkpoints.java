@@ -156,7 +156,7 @@ public final class Checkpoints {
 
   /** Begins a whole checkpoint that is written at full speed, such as one arriving from a peer. */
   public CheckpointDraft begin(String clusterId, byte[] label) throws IOException {
-    return draft(NO_PARENT, clusterId, label, _ -> true);
+    return draft(NO_PARENT, clusterId, label, null);
   }
 
   /** Deletes the files with this number or a higher one. */
@@ -234,7 +234,8 @@ public final class Checkpoints {
     return folder.resolve("%018d.checkpoint".formatted(number));
   }
 
-  private CheckpointDraft draft(long parent, String clusterId, byte[] label, LongPredicate isLate)
+  private CheckpointDraft draft(
+      long parent, String clusterId, byte[] label, @Nullable LongPredicate isLate)
       throws IOException {
     Path file = Files.createTempFile(folder, "", ".draft");
     return new CheckpointDraft(
