@@ -1,10 +1,14 @@
 package dev.abreast.cli;
 
 import dev.abreast.client.Client;
+import dev.abreast.replication.raft.Founding;
+import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.transfer.FileList;
 import dev.abreast.transfer.FirstLook;
 import dev.abreast.transfer.IdType;
 import dev.abreast.transfer.Import;
+import dev.abreast.transfer.OfflineImport;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,10 +20,13 @@ import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "import",
@@ -30,7 +37,8 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  abreast import --nodes Truck=trucks.csv --nodes Load=loads.csv --edges ON=on.csv",
       "  abreast import --nodes Truck=trucks.csv --nodes Load=loads.csv --foreign-key Load.truck_id=ON:Truck",
-      "  abreast import graph.jsonl.gz"
+      "  abreast import graph.jsonl.gz",
+      "  abreast import graph.jsonl.gz --data data/voter-1 && abreast cluster --dir data"
     })
 final class ImportCommand implements Callable<Integer> {
   private static final Pattern FOREIGN_KEY = Pattern.compile("([^.]+)\\.(.+)=([^:]+):(.+)");
@@ -124,7 +132,21 @@ final class ImportCommand implements Callable<Integer> {
       description = "Check the files and say what they hold, but load nothing.")
   private boolean dryRun;
 
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      description =
+          "Make this empty folder the first voter's of a new cluster, which is far faster than --url.")
+  private @Nullable Path data;
+
+  @Option(
+      names = "--constraint",
+      paramLabel = "STATEMENT",
+      description = "With --data: a CREATE CONSTRAINT that the new graph must keep.")
+  private List<String> constraints = List.of();
+
   @Mixin private ConnectionOptions connection;
+  @Spec private CommandSpec spec;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -134,10 +156,15 @@ final class ImportCommand implements Callable<Integer> {
     if (addEdges && overwriteEdges) {
       throw new IllegalArgumentException("--add-edges and --overwrite-edges can't both be given");
     }
+    requireOneTarget();
     long startNanos = System.nanoTime();
     Import.Input input = input();
     if (dryRun) {
       check(input).requireWhole();
+      return Exit.OK;
+    }
+    if (data != null) {
+      loadInto(data, input, startNanos);
       return Exit.OK;
     }
     try (Client client = connection.client()) {
@@ -158,6 +185,43 @@ final class ImportCommand implements Callable<Integer> {
       job.requireWhole();
     }
     return Exit.OK;
+  }
+
+  private void requireOneTarget() {
+    if (data == null && !constraints.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--constraint goes with --data; give a running cluster its constraints with 'abreast commit'");
+    }
+    for (String option : List.of("--url", "--add-edges", "--overwrite-edges")) {
+      if (data != null && spec.commandLine().getParseResult().hasMatchedOption(option)) {
+        throw new IllegalArgumentException(
+            "--data starts a new cluster from nothing, so it can't go with " + option);
+      }
+    }
+  }
+
+  private void loadInto(Path path, Import.Input input, long startNanos) throws IOException {
+    boolean wasCutShort = DataFolder.isRestoring(path);
+    try (DataFolder folder = DataFolder.openForRestore(ClusterFiles.requireNodeFolder(path));
+        Closeable _ = folder::returnToOwner;
+        var job = new OfflineImport(path, System.err::println)) {
+      OfflineImport.Result graph;
+      try {
+        graph = job.build(input, constraints, System.out::println);
+      } catch (IOException | RuntimeException e) {
+        // Nothing is in the folder yet, so it is free for any use.
+        if (!wasCutShort) {
+          folder.endRestore();
+        }
+        throw e;
+      }
+      Founding.found(folder, graph.checkpoint()::writeTo);
+      folder.endRestore();
+      System.out.printf(
+          "Loaded %,d vertices and %,d edges in %.1f s. %s now starts a new cluster.%nStart a voter on it, and every other node on an empty folder.%n",
+          graph.vertices(), graph.edges(), (System.nanoTime() - startNanos) / 1e9, path);
+      job.requireWhole();
+    }
   }
 
   private Import.Keyless keyless() {

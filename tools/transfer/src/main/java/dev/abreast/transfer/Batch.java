@@ -40,6 +40,12 @@ record Batch(Commit commit, LongList lines, LongFunction<String> origin) {
     return commit.changes().subList(0, (int) count);
   }
 
+  /** The start of a batch of packed lines, without this line, which must not be the first. */
+  Batch upTo(long line) {
+    List<Change> changes = before(line);
+    return new Batch(new Commit(List.of(), changes), lines.subList(0, changes.size()), origin);
+  }
+
   /** The rest of a batch of packed lines, from this line on. */
   Batch from(long line) {
     int first = before(line).size();

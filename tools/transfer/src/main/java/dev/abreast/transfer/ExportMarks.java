@@ -1,5 +1,6 @@
 package dev.abreast.transfer;
 
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +54,12 @@ final class ExportMarks {
     return unended != null;
   }
 
-  boolean isIncomplete() {
-    return isIncomplete;
+  /** Throws if an export says that it lacks a part of its graph. */
+  void requireWhole() throws IOException {
+    if (isIncomplete) {
+      throw new IOException(
+          "the export lacks values that it named as left out when it was written. A backup of its graph holds those too, and 'abreast restore --data' keeps them");
+    }
   }
 
   void requireEnded() {

@@ -22,6 +22,7 @@ final class FileBytes {
   private final IntList sums = new IntArrayList();
 
   private long size;
+  private long reached;
 
   FileBytes(Path path) throws IOException {
     if (Files.exists(path) && !Files.isRegularFile(path)) {
@@ -43,6 +44,11 @@ final class FileBytes {
   /** Stands for the bytes. */
   String fingerprint() {
     return size + ":" + Integer.toUnsignedLong(sums.getInt(sums.size() - 1));
+  }
+
+  /** How far the latest reading has come, from 0 to 1. */
+  double shareRead() {
+    return (double) reached / Math.max(1, size);
   }
 
   Reading open() throws IOException {
@@ -97,6 +103,7 @@ final class FileBytes {
       }
       blocks++;
       uncompared -= count;
+      reached = size - uncompared;
       compared = new ByteArrayInputStream(block, 0, count);
     }
 

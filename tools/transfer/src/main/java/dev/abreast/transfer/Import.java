@@ -82,7 +82,7 @@ public final class Import {
   private final StringBuilder fingerprint = new StringBuilder();
   private final StringBuilder paths = new StringBuilder();
   private final boolean hasExport;
-  private final boolean isIncomplete;
+  private final ExportMarks marks = new ExportMarks();
   private long changes;
 
   /** Reads and checks every file. */
@@ -110,7 +110,6 @@ public final class Import {
       addEdges(key);
     }
     sources.addAll(edgeSources);
-    ExportMarks marks = new ExportMarks();
     for (Path path : input.commits()) {
       String before = fingerprint.toString();
       CommitFile file = new CommitFile(open("commits", path), reach, marks);
@@ -130,7 +129,6 @@ public final class Import {
     }
     marks.requireEnded();
     hasExport = marks.wereSeen();
-    isIncomplete = marks.isIncomplete();
     // Other values make other batches, so a count from before must not be gone on from.
     if (tables.stream().anyMatch(CsvTable::wasReadOtherwise)) {
       fingerprint.append("\nsecond reading");
@@ -214,10 +212,7 @@ public final class Import {
 
   /** Throws if an export says that it lacks a part of its graph. */
   public void requireWhole() throws IOException {
-    if (isIncomplete) {
-      throw new IOException(
-          "the export lacks values that it named as left out when it was written. A backup of its graph holds those too, and 'abreast restore --data' keeps them");
-    }
+    marks.requireWhole();
   }
 
   /**
@@ -320,6 +315,7 @@ public final class Import {
   }
 
   void read(Consumer<Batch> out) throws IOException {
+    edges.numberAnew();
     for (Source source : sources) {
       source.read(out);
     }

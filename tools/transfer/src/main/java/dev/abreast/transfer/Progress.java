@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /** Tells the user every few seconds how far a long job has come. */
 final class Progress {
-  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int BAR_WIDTH = 20;
 
@@ -30,9 +30,10 @@ final class Progress {
     return progress;
   }
 
-  private String bar() {
-    int filled = (int) (BAR_WIDTH * done / Math.max(1, total));
-    return hasBar ? "[" + "#".repeat(filled) + " ".repeat(BAR_WIDTH - filled) + "] " : "";
+  /** A bar for a share from 0 to 1, and a space. */
+  static String bar(double share) {
+    int filled = (int) (BAR_WIDTH * share);
+    return "[" + "#".repeat(filled) + " ".repeat(BAR_WIDTH - filled) + "] ";
   }
 
   long done() {
@@ -46,7 +47,7 @@ final class Progress {
     long now = System.nanoTime();
     if (now - reportedNanos >= PERIOD_NANOS) {
       out.accept(
-          bar()
+          (hasBar ? bar((double) done / Math.max(1, total)) : "")
               + "%3d%%  %,d of %,d, at %,.0f a second"
                   .formatted(
                       100 * done / Math.max(1, total),

@@ -24,7 +24,7 @@ import java.util.zip.ZipInputStream;
 record TextFile(Path path, FileBytes bytes) {
   private static final int BUFFER_BYTES = 1 << 16;
   static final char BYTE_ORDER_MARK = '\uFEFF';
-  private static final char REPLACEMENT = '\uFFFD';
+  static final char REPLACEMENT = '\uFFFD';
   private static final int SHOWN_CHARS = 60;
 
   /**
@@ -36,14 +36,26 @@ record TextFile(Path path, FileBytes bytes) {
     void read(BufferedReader text) throws IOException;
   }
 
+  interface ByteReading {
+    void read(InputStream bytes) throws IOException;
+  }
+
   /** Reads from after any byte-order mark. */
   void read(Reading reading) throws IOException {
-    try (var text = new BufferedReader(new InputStreamReader(open(), UTF_8.newDecoder()))) {
+    readBytes(in -> {
+      var text = new BufferedReader(new InputStreamReader(in, UTF_8.newDecoder()));
       text.mark(1);
       if (text.read() != BYTE_ORDER_MARK) {
         text.reset();
       }
       reading.read(text);
+    });
+  }
+
+  /** Reads the uncompressed bytes, for a caller that decodes them itself. */
+  void readBytes(ByteReading reading) throws IOException {
+    try (InputStream in = open()) {
+      reading.read(in);
     } catch (UncheckedIOException e) {
       throw explain(Objects.requireNonNull(e.getCause()));
     } catch (IOException e) {

@@ -5,6 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.abreast.graph.Graph;
+import dev.abreast.graph.GraphOptions;
+import dev.abreast.model.Change;
+import dev.abreast.model.MemoryCharge;
+import dev.abreast.protocol.RequestJson;
+import java.io.ByteArrayInputStream;
+import java.nio.channels.Channels;
+import java.util.Set;
+import java.util.stream.Collectors;
 import dev.abreast.model.Committed;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -42,23 +50,53 @@ abstract class WithFiles {
     return Files.writeString(folder.resolve(Integer.toString(files++)), text);
   }
 
-  Import check() throws IOException {
+  private Import.Input input() {
     var rules = new Import.Rules(idType, Map.of(), skipDuplicates, mergeParallel, skipDangling);
-    return new Import(new Import.Input(vertices, edges, foreignKeys, commits, dialect, rules));
+    return new Import.Input(vertices, edges, foreignKeys, commits, dialect, rules);
   }
 
+  Import check() throws IOException {
+    return new Import(input());
+  }
+
+  /** Returns the export of the graph, which an offline import must give too. */
   String load() throws IOException {
     Import job = check();
     summary = job.describe();
     job.findDanglingEdges((_, _) -> List.of());
-    try (Graph graph = new Graph()) {
+    try (Graph graph = new Graph();
+        Graph offline = loadOffline(List.of())) {
       job.read(batch -> assertThat(graph.apply(0, batch.commit())).isInstanceOf(Committed.class));
-      var out = new ByteArrayOutputStream();
-      new Export(graph, _ -> {}).writeTo(out);
-      return out.toString(UTF_8)
-          .replace(ExportMarks.FIRST + "\n", "")
-          .replace(ExportMarks.LAST + "\n", "");
+      String export = export(graph);
+      assertThat(changesIn(export(offline))).isEqualTo(changesIn(export));
+      return export;
     }
+  }
+
+  Graph loadOffline(List<String> constraints) throws IOException {
+    try (var job = new OfflineImport(folder, _ -> {})) {
+      var out = new ByteArrayOutputStream();
+      job.build(input(), constraints, _ -> {}).checkpoint().writeTo(Channels.newChannel(out));
+      return Graph.read(
+          Channels.newChannel(new ByteArrayInputStream(out.toByteArray())), GraphOptions.DEFAULT);
+    }
+  }
+
+  private static String export(Graph graph) throws IOException {
+    var out = new ByteArrayOutputStream();
+    new Export(graph, _ -> {}).writeTo(out);
+    return out.toString(UTF_8)
+        .replace(ExportMarks.FIRST + "\n", "")
+        .replace(ExportMarks.LAST + "\n", "");
+  }
+
+  private static Set<Change> changesIn(String export) {
+    return export
+        .lines()
+        .map(line -> line.getBytes(UTF_8))
+        .map(json -> RequestJson.decodeExportedCommit(json, null, MemoryCharge.NONE, null))
+        .flatMap(request -> request.commit().changes().stream())
+        .collect(Collectors.toSet());
   }
 
   /** As {@link #load}, with single quotes for double ones. */

@@ -14,11 +14,8 @@ import dev.abreast.graph.layout.PropertyChange;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.memory.Hashes;
-import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.tree.TreeNode;
-import dev.abreast.model.ErrorCode;
-import dev.abreast.model.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -27,14 +24,10 @@ import java.util.Arrays;
  * that are kept apart, it reads and writes only the ones that the update names.
  */
 final class PropertyEditor implements PropertyChange {
-  private static final int MAX_BYTES = Limits.REQUEST_BYTES;
   private static final int NO_MORE = Integer.MAX_VALUE;
 
-  /** From feature level 2, longer properties move to a tree. */
-  private static final int MAX_BYTES_TOGETHER = Scale.of(2048, 20);
-
-  /** They stay there while they are longer than this. The digest depends on it. */
-  private static final int MAX_SHORT_BYTES = MAX_BYTES_TOGETHER / 2;
+  /** Properties stay in a tree while they are longer than this. The digest depends on it. */
+  private static final int MAX_SHORT_BYTES = Properties.MAX_BYTES_TOGETHER / 2;
 
   /** From feature level 5, a replace is charged for each label that it keeps past these. */
   private static final int FREE_LABELS = 256;
@@ -114,11 +107,7 @@ final class PropertyEditor implements PropertyChange {
     if (keptLabels > FREE_LABELS && store.level.atLeast(FeatureLevel.FIVE)) {
       rewrites.charge((keptLabels - FREE_LABELS) * BYTES_A_LABEL);
     }
-    if (length > MAX_BYTES) {
-      throw new Refusal(
-          ErrorCode.TOO_LARGE,
-          "the properties of one vertex or edge take at most " + MAX_BYTES + " bytes");
-    }
+    Properties.requireFitting(length);
     return mask;
   }
 
@@ -160,12 +149,13 @@ final class PropertyEditor implements PropertyChange {
 
   /** Stores the result in place of {@code old}, and returns the field that its owner must hold. */
   Bytes store(Properties old, int maxBytesInField) {
-    rewrites.charge(Math.max(old.length() - length, Math.min(old.length(), MAX_BYTES_TOGETHER)));
+    rewrites.charge(
+        Math.max(old.length() - length, Math.min(old.length(), Properties.MAX_BYTES_TOGETHER)));
     store.size.add(length - old.length());
     if (old.root() != 0) {
       return storeInTree(old, maxBytesInField);
     }
-    return length > MAX_BYTES_TOGETHER && isLong(length)
+    return length > Properties.MAX_BYTES_TOGETHER && isLong(length)
         ? storage.apart(result, old.cell())
         : storage.together(result.data, 0, length, old.cell(), maxBytesInField);
   }

@@ -2,16 +2,12 @@ package dev.abreast.graph.apply;
 
 import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.memory.Bytes;
-import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.tree.TreeEditor;
 import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.version.Cells;
 
 /** Puts {@link Properties} in a field, a cell or a tree. Each field it returns is overwritten. */
 final class PropertyStorage {
-  /** The most that an entry of a B-tree holds itself. */
-  static final int MAX_BYTES_IN_LEAF = Scale.of(63, 12);
-
   private final Cells parts;
   private final TreeEditor tree;
   private final Bytes field = new Bytes();
@@ -27,12 +23,12 @@ final class PropertyStorage {
     if (to - from > maxBytesInField) {
       int cell = oldCell != 0 ? oldCell : parts.allocate();
       parts.write(cell, properties, from, to - from);
-      return field.writeVarint(cell * 2L + 1);
+      return Properties.writeCellField(cell, field);
     }
     if (oldCell != 0) {
       parts.free(oldCell);
     }
-    return field.writeVarint((to - from) * 2L).write(properties, from, to);
+    return Properties.writeField(properties, from, to, field);
   }
 
   /** Stores all of {@code properties} in a new tree, and frees {@code oldCell} unless it is 0. */
@@ -61,7 +57,7 @@ final class PropertyStorage {
       leaf.insert(index, key);
     }
     int oldCell = leaf.propertyCell(index);
-    leaf.setField(index, together(property, from, to, oldCell, MAX_BYTES_IN_LEAF));
+    leaf.setField(index, together(property, from, to, oldCell, Properties.MAX_BYTES_IN_LEAF));
     if (from == to) {
       leaf.remove(index, index + 1);
     }

@@ -29,6 +29,7 @@ public final class ConstraintScan {
   private final Rule rule;
   private final List<ElementWalk> walks;
   private final List<String> offences = new ArrayList<>();
+  private final List<Object> offenders = new ArrayList<>();
   private int nextHome;
 
   /** The graph must have reached the start of the trial. */
@@ -81,9 +82,16 @@ public final class ConstraintScan {
         String offence = holders.offenceOf(rule, element, rule.keyOf(element));
         if (offence != null) {
           offences.add(offence);
+          offenders.add(
+              rule.constraint.isOfEdges() ? data.edgeId(handle) : data.vertexId((int) handle));
         }
       }
     };
+  }
+
+  /** The {@code VertexId} or {@code EdgeId} of each element that {@link #offences} names. */
+  public List<Object> offenders() {
+    return List.copyOf(offenders.subList(0, Math.min(offenders.size(), MOST_NAMED)));
   }
 
   /** Names the first few offenders, or is empty if there are none. */

@@ -3,6 +3,7 @@ package dev.abreast.graph.layout;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.tree.TreeNode;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
 
@@ -16,6 +17,9 @@ import dev.abreast.graph.version.Cells;
  * length of 0 and the root's cell.
  */
 public final class EdgeLists {
+  /** A list that outgrows this moves to cells, and its changes then leave the vertex alone. */
+  public static final int MAX_BYTES_IN_RECORD = Scale.of(48, 12);
+
   private final Bytes record;
 
   /** Where the current list starts, or where the list that was sought belongs. */
@@ -43,12 +47,30 @@ public final class EdgeLists {
     return code ^ 1;
   }
 
-  public int type() {
+  /** Appends a list whose only leaf is in the record. */
+  public static void writeLeaf(int code, Bytes leaf, Bytes out) {
+    out.writeVarint(code).writeByte(leaf.length).write(leaf);
+  }
+
+  /** Appends a list whose tree is in cells. */
+  public static void writeRoot(int code, int root, Bytes out) {
+    out.writeVarint(code).writeByte(0).writeInt(root);
+  }
+
+  public static int typeOf(int code) {
     return code >>> 1;
   }
 
-  public boolean isOutgoing() {
+  public static boolean isOutgoing(int code) {
     return (code & 1) == 0;
+  }
+
+  public boolean isOutgoing() {
+    return isOutgoing(code);
+  }
+
+  public int type() {
+    return typeOf(code);
   }
 
   /**

@@ -3,8 +3,12 @@ package dev.abreast.graph.layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.ValueSink;
+import dev.abreast.graph.apply.Refusal;
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.version.Cells;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +35,15 @@ public final class Properties {
   /** The field of something that has no properties. */
   public static final int NO_PROPERTIES = 0;
 
+  /** The most that a vertex's record holds itself. */
+  public static final int MAX_BYTES_IN_VERTEX = Scale.of(256, 12);
+
+  /** The most that an entry of a B-tree holds itself. */
+  public static final int MAX_BYTES_IN_LEAF = Scale.of(63, 12);
+
+  /** From feature level 2, longer properties move to a tree. */
+  public static final int MAX_BYTES_TOGETHER = Scale.of(2048, 20);
+
   /** What an element of a list takes at most, unless it is a text. */
   private static final int MOST_ELEMENT_BYTES = 128;
 
@@ -56,6 +69,25 @@ public final class Properties {
   private int lengthInTree;
   private long position;
   private @Nullable PropertyTree tree;
+
+  /** Throws a {@link Refusal} if one vertex or edge can't have properties of this length. */
+  public static void requireFitting(int length) {
+    if (length > Limits.REQUEST_BYTES) {
+      throw new Refusal(
+          ErrorCode.TOO_LARGE,
+          "the properties of one vertex or edge take at most " + Limits.REQUEST_BYTES + " bytes");
+    }
+  }
+
+  /** Writes a field that holds the properties in {@code [from, to)} itself. */
+  public static Bytes writeField(byte[] properties, int from, int to, Bytes out) {
+    return out.writeVarint((to - from) * 2L).write(properties, from, to);
+  }
+
+  /** Writes the field of properties that are in a cell. */
+  public static Bytes writeCellField(int cell, Bytes out) {
+    return out.writeVarint(cell * 2L + 1);
+  }
 
   /** Writes the field of properties that are in a tree. */
   public static Bytes writeTreeField(int root, int length, Bytes out) {
