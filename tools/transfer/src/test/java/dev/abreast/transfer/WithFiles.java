@@ -7,20 +7,20 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.model.Change;
+import dev.abreast.model.Committed;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.protocol.RequestJson;
 import java.io.ByteArrayInputStream;
-import java.nio.channels.Channels;
-import java.util.Set;
-import java.util.stream.Collectors;
-import dev.abreast.model.Committed;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gathers the files and options of an import, loads them into a graph, and gives its export. */

@@ -2,8 +2,8 @@ package dev.abreast.graph.layout;
 
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.memory.Bytes;
-import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.memory.Scale;
+import dev.abreast.graph.tree.TreeNode;
 import dev.abreast.graph.tree.TreeWalk;
 import dev.abreast.graph.version.Cells;
 
