@@ -7,6 +7,7 @@ import dev.abreast.graph.layout.EdgeLists;
 import dev.abreast.graph.layout.Edges;
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Names;
+import dev.abreast.graph.layout.Properties;
 import dev.abreast.graph.layout.ReusedProperties;
 import dev.abreast.graph.store.StoreSnapshot;
 import dev.abreast.graph.tree.TreeNode;
@@ -94,6 +95,11 @@ public final class Cursor {
     } else {
       at.readEdgeProperty(edge(), name, sink, slot);
     }
+  }
+
+  /** All those of the current edge, which must be outgoing. They are valid until it moves. */
+  public Properties outgoingEdgeProperties() {
+    return requireNonNull(snapshot).propertiesAt(walk, properties);
   }
 
   /**

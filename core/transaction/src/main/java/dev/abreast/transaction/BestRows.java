@@ -22,12 +22,12 @@ final class BestRows implements Matcher.Sink {
   /** As many rows as are wanted come no later than this one. */
   private @Nullable Row last;
 
-  /** The bindings give what the order goes by. */
+  /** The bindings give what the order goes by. At least one row must be wanted. */
   BestRows(Bindings keys, List<SortKey> order, Comparator<Row> comparator, long wanted) {
     this.keys = keys;
     this.order = order;
     this.comparator = comparator;
-    this.wanted = Math.max(1, wanted);
+    this.wanted = wanted;
   }
 
   @Override

@@ -57,7 +57,8 @@ final class Clauses {
           && clauses.get(i + 1) instanceof Clause.Let keys
           && clauses.get(i + 2) instanceof Clause.Slice slice
           && slice.limit() != null) {
-        stages.add(bestMatches(patternOf(match), new Bindings(keys, terms), slice));
+        var pattern = new Pattern(match, Limit.after(match, List.of(keys, slice)), this);
+        stages.add(bestMatches(pattern, new Bindings(keys, terms), slice));
         i++;
       } else {
         stages.add(stage(clause, clause == deciding));
@@ -83,7 +84,7 @@ final class Clauses {
   private Pattern patternOf(Clause.Match match) {
     Pattern pattern = patterns.get(match);
     if (pattern == null) {
-      pattern = new Pattern(match, this);
+      pattern = new Pattern(match, null, this);
       patterns.put(match, pattern);
     }
     return pattern;
@@ -125,15 +126,17 @@ final class Clauses {
     }
   }
 
-  /** As {@link #matchUpTo}, for a match that can't stop early. */
+  /** As {@link #matchUpTo}, for a match that walks no index in the order of its limit. */
   private Stage bestMatches(Pattern pattern, Bindings keys, Clause.Slice slice) {
     Term skip = terms.orNull(slice.skip());
     Term most = terms.orNull(slice.limit());
     Comparator<Row> comparator = Row.by(slice.order());
     return (run, rows, start) -> {
-      long wanted = rowsOf(skip, run, start) + rowsOf(most, run, start);
+      long wanted = Math.max(1, rowsOf(skip, run, start) + rowsOf(most, run, start));
       BestRows best = new BestRows(keys, slice.order(), comparator, wanted);
-      new Matcher(run, pattern, best, false, null).matchEach(rows);
+      var matcher = new Matcher(run, pattern, best, false, null);
+      matcher.wanted = wanted;
+      matcher.matchEach(rows);
       return best.kept;
     };
   }

@@ -11,6 +11,7 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -195,6 +196,17 @@ public interface Data {
    */
   default List<Edge> someEdges(Vertex vertex, @Nullable String type, boolean outgoing, int count) {
     throw new UnsupportedOperationException("only the newest edition takes edges in any order");
+  }
+
+  /** Gives each of those to a visitor, which may read properties and must list nothing. */
+  default void scanEdges(
+      Vertex vertex, @Nullable String type, boolean outgoing, Consumer<Edge> visitor) {
+    throw new UnsupportedOperationException("only the newest edition takes edges by rank");
+  }
+
+  /** A value of a property's type and {@link Mark}. The time doesn't depend on its length. */
+  default @Nullable Object startOf(Entity entity, String name) {
+    throw new UnsupportedOperationException("only the newest edition takes edges by rank");
   }
 
   /**

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param risks the others
  * @param labels those of the vertices, unless the work must not tell of their values
  * @param isOpen as {@link Risks#isOpen}
+ * @param hasBarrier as {@link Risks#hasBarrier}
  */
 record Limit(
     List<Clause> between,
@@ -35,7 +36,8 @@ record Limit(
     List<Expr> premises,
     List<Expr> risks,
     Map<Variable, String> labels,
-    boolean isOpen) {
+    boolean isOpen,
+    boolean hasBarrier) {
   /** The one that follows a match, or null. */
   static @Nullable Limit after(Clause.Match match, List<Clause> later) {
     List<Clause> between =
@@ -63,7 +65,8 @@ record Limit(
         parts.stream().filter(isPremise).toList(),
         parts.stream().filter(isPremise.negate()).toList(),
         risks.hasBarrier ? Map.of() : risks.labels,
-        risks.isOpen);
+        risks.isOpen,
+        risks.hasBarrier);
   }
 
   /** A regular expression is tried only on the empty text. */

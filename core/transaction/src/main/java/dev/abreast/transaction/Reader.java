@@ -3,6 +3,7 @@ package dev.abreast.transaction;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.value.Edition;
+import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.Equality;
 import dev.abreast.cypher.value.GraphReader;
@@ -339,6 +340,34 @@ final class Reader implements GraphReader {
     List<Edge> edges = listed(data.edges(vertex, type, outgoing, most() + some.size()));
     edges.removeAll(some);
     return inOrder(edges, outgoing);
+  }
+
+  /** As {@link Data#scanEdges}. */
+  void scanEdges(Vertex vertex, @Nullable String type, boolean outgoing, Consumer<Edge> visitor) {
+    budget.charge(1);
+    data.scanEdges(
+        vertex,
+        type,
+        outgoing,
+        edge -> {
+          budget.charge(STEPS_PER_LISTED);
+          budget.take(HeapBytes.deep(edge));
+          visitor.accept(edge);
+        });
+  }
+
+  /** Puts some edges of a scan in their usual order. They have been paid for. */
+  List<Edge> ordered(List<Edge> scanned, boolean outgoing) {
+    scanned.sort(outgoing ? Reader::compareOut : Reader::compareIn);
+    return current(scanned);
+  }
+
+  /** As {@link Data#startOf}, for a vertex or an edge of a scan. */
+  @Nullable Object startOf(Entity entity, String name) {
+    budget.charge(1);
+    return entity instanceof Vertex vertex && name.equals(Entities.ID)
+        ? vertex.id().id()
+        : data.startOf(entity, name);
   }
 
   private List<Edge> inOrder(@Nullable List<Edge> edges, boolean outgoing) {

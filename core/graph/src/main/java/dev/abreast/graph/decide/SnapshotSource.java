@@ -63,6 +63,9 @@ final class SnapshotSource implements Source {
   private Budget budget = new Budget(0);
   private @Nullable List<Name> labelsInUse;
 
+  /** The outgoing edge that a visitor has been given, whose properties need no search. */
+  private @Nullable Edge atCursor;
+
   SnapshotSource(StoreSnapshot data, QueryIndexes indexes) {
     this.data = data;
     this.indexes = indexes;
@@ -218,6 +221,19 @@ final class SnapshotSource implements Source {
     } else {
       data.edgesBetween(visit(near.handle()), name, far.handle(), cursor);
     }
+    try {
+      return visitEdges(near, type, outgoing, far, visitor);
+    } finally {
+      atCursor = null;
+    }
+  }
+
+  private boolean visitEdges(
+      Vertex near,
+      @Nullable String type,
+      boolean outgoing,
+      @Nullable Vertex far,
+      Predicate<Edge> visitor) {
     while (cursor.next()) {
       long edge = cursor.edge();
       Vertex other = far != null ? far : vertex(cursor.vertex());
@@ -225,7 +241,9 @@ final class SnapshotSource implements Source {
       Vertex to = outgoing ? other : near;
       String typeName = type == null ? data.type(edge).text() : type;
       String key = Edges.cell(edge) == 0 ? "" : data.key(edge);
-      if (!visitor.test(new Edge(edge, from, typeName, to, key))) {
+      var listed = new Edge(edge, from, typeName, to, key);
+      atCursor = outgoing ? listed : null;
+      if (!visitor.test(listed)) {
         return false;
       }
     }
@@ -337,7 +355,11 @@ final class SnapshotSource implements Source {
     return visit(entity) && data.hasMoreElements(stored(entity), name, most, textBytes);
   }
 
+  @SuppressWarnings("ReferenceEquality") // Any other copy takes the longer way.
   private Properties stored(Entity entity) {
+    if (entity == atCursor) {
+      return cursor.outgoingEdgeProperties();
+    }
     return entity instanceof Vertex vertex
         ? data.propertiesOfVertex(vertex.handle())
         : data.propertiesOfEdge(((Edge) entity).handle());

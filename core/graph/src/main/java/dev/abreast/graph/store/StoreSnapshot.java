@@ -649,7 +649,8 @@ public final class StoreSnapshot implements Snapshot {
         : scratch.edgeProperties.take().clear();
   }
 
-  private Properties propertiesAt(TreeWalk walk, ReusedProperties reused) {
+  /** Those of the edge that {@code walk} is at, in an outgoing list. */
+  public Properties propertiesAt(TreeWalk walk, ReusedProperties reused) {
     return reused.keep(walk.properties(store.parts, position, reused.take()));
   }
 
