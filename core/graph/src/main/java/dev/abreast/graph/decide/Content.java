@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param guards those that the log checks
  * @param isChecked whether the changes were made on the data that they will meet
  * @param isRefused whether its decision is a refusal
+ * @param heapBytes about what it takes beyond the length of its commit
  */
 record Content(
     @Nullable List<Change> changes,
@@ -32,7 +33,8 @@ record Content(
     List<Guard> guards,
     long deadlineMillis,
     boolean isChecked,
-    boolean isRefused) {
+    boolean isRefused,
+    long heapBytes) {
   /** Going through a longer commit would take longer than waiting for it. */
   private static final int MOST_BYTES = Scale.of(64 << 10, 400);
 
@@ -46,12 +48,31 @@ record Content(
   static final Content OPAQUE =
       new Content(null, NO_KEYS, IntList.of(), List.of(), 0, false, false);
 
+  /** It weighs the changes now, while they are in this core's cache. */
+  Content(
+      @Nullable List<Change> changes,
+      LongArrayList writes,
+      IntList writeEnds,
+      List<Guard> guards,
+      long deadlineMillis,
+      boolean isChecked,
+      boolean isRefused) {
+    this(
+        changes,
+        writes,
+        writeEnds,
+        guards,
+        deadlineMillis,
+        isChecked,
+        isRefused,
+        bytesOf(changes, guards));
+  }
+
   static boolean isTooLong(byte[] logged) {
     return logged.length > MOST_BYTES;
   }
 
-  /** About what it takes beyond the length of its commit. */
-  long heapBytes() {
+  private static long bytesOf(@Nullable List<Change> changes, List<Guard> guards) {
     long bytes = 0;
     for (Change change : requireNonNullElse(changes, List.<Change>of())) {
       bytes += PART_BYTES;
