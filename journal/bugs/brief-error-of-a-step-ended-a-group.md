@@ -16,7 +16,7 @@ The view searches again once that error has changed or gone, and not at every ad
 We considered cheaper exact forms, such as a search for each path that fails. Each can cost more than the listing on some graph, so each would still end some groups.
 
 ## Test
-`ListedPathsTest.aSearchThatPassesALimitLeavesTheErrorUntilItIsMended` replaces a test that expected the end. `aViewWhoseSearchOutgrowsALimitListsAgainUntilItFailsAgain` shows that a later error is searched again.
+`ListedPathsTest.aSearchThatPassesALimitLeavesTheErrorUntilItIsMended` replaced a test that expected the end. `aViewWhoseSearchOutgrowsALimitListsAgainUntilItFailsAgain` shows that a later error is searched again.
 
 ## Cost
 The group is late while it tries the search. While one error lasts, a view doesn't notice that the search has become affordable, so a new read may then give rows. Its message says that a limit is the reason.
@@ -36,4 +36,4 @@ The price is that a query whose search is dear now shows the error, with its dou
 ## What the budget left open
 A tester, a model, showed that a group and a read can differ near the budget, and that a group keeps its error after the search has become cheap. That was so at the general limit too, but now takes only some thousands of edges.
 The cause is the searched plan of a chain that must avoid another hop: it starts from all of that hop's edges, which the listing neither reads nor watches.
-A second, searched copy of the chain with no such test, whose failing steps count as passed, would let the plan start from the chain's own end. The view could then search again whenever its listing changes. We have not built that.
+A second, searched copy of the chain with no such test, whose failing steps count as passed, would let the plan start from the chain's own end. The view could then search again whenever its listing changes. We [removed the cause and the budget](group-kept-the-error-of-a-costly-search.md) in another way.

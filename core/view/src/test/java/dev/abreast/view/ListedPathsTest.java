@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
@@ -182,11 +183,27 @@ class ListedPathsTest {
         "MATCH (a:Depot) WHERE NOT EXISTS { (a)-[r*1..# WHERE 2 / r.km > 0]->({id: 1}) } RETURN a ORDER BY a.closed",
         "MATCH p = (a {id: 0})-[r*0..# WHERE 2 / r.km > 0]-(b) RETURN b.id, min(length(p))",
         "MATCH (a {id: 0})-[r*1..# WHERE 2 / r.km > 0]->()-->(c) RETURN DISTINCT c.id",
+        "MATCH (a {id: 0})-[e]-()-[r*0..# WHERE 2 / r.km > 0]-(c) RETURN DISTINCT e, c.id",
+        "MATCH (a:Depot) OPTIONAL MATCH (a)<-[r*2..# WHERE 2 / r.km > 0]-()-[*1..2]->(c) RETURN DISTINCT a.id, c.id",
+        "MATCH (a:Depot) WHERE EXISTS { (a)-[r*1..# WHERE 2 / r.km > a.id - 2]->()-->({id: 1}) } RETURN a.id",
+        "MATCH p = (a {id: 0})-[r*0..# WHERE 2 / r.km >= b.id]-(b) RETURN b.id, min(length(p))",
+        "MATCH p = (a)-[*1..#]->(b) WHERE all(d IN nodes(p) WHERE 2 / (d.id + b.id - 1) <> 1) RETURN DISTINCT a.id",
+        "MATCH (a {id: 0})-[r*1..# WHERE CASE r.km WHEN 0 THEN r.km ELSE b.id > 0 END]->(b) RETURN DISTINCT b.id",
+        "MATCH ()-[e]->({id: 1}) MATCH (a)-[r*1..# WHERE 2 / r.km > 0]->()-[e]->() RETURN DISTINCT a.id",
         "MATCH (a)-[r*1..# WHERE 2 / r.km > 0]->(b) WITH count(DISTINCT b) AS n MATCH (d:Depot {id: 1}) RETURN d.closed, n"
       })
   void aViewThatTurnsToASearchGoesOnFromItsLastRows(String query) {
     Member bounded = new Member(query.replace("#", "" + ROADS));
     Member unbounded = new Member(query.replace("#", ""));
+    followRandomRoads(bounded, unbounded);
+
+    var policies = new Policies(Map.of("Depot", "this.id <> 2"), Map.of("ROAD", "this.km < 9"));
+    followRandomRoads(
+        policies.applyTo(bounded, Policies.Use.NAMED),
+        policies.applyTo(unbounded, Policies.Use.NAMED));
+  }
+
+  private static void followRandomRoads(Member bounded, Member unbounded) {
     try (Roads roads = new Roads(1, 3)) {
       for (int id = 0; id < DEPOTS; id++) {
         roads.commit(Roads.setClosed(id, id % 2 == 0));
@@ -271,7 +288,7 @@ class ListedPathsTest {
   }
 
   @Test
-  void aSearchThatPassesALimitLeavesTheErrorUntilItIsMended() {
+  void anErrorOnTheShortestPathStaysUntilItIsMended() {
     Planner planner = new Planner(new ViewLimits(1000, 100_000, 64 << 20));
     var key =
         planner.key(
@@ -287,7 +304,7 @@ class ListedPathsTest {
       roads.commit(road(-1, -2, 0L));
       Failure failure = watched.catchUp().failure();
       assertThat(failure)
-          .isEqualTo(new QueryError("division by zero").unsettled().failure())
+          .isEqualTo(new QueryError("division by zero").failure())
           .isEqualTo(Watched.read(planner, key, roads.graph.pinNewest()).failure());
 
       long work = watched.view.work();
@@ -331,39 +348,47 @@ class ListedPathsTest {
   }
 
   @Test
-  void aViewWhoseSearchOutgrowsALimitListsAgainUntilItFailsAgain() {
-    Planner planner = new Planner(new ViewLimits(1000, 100_000, 64 << 20));
-    var key =
-        planner.key(
-            new Member(
-                "MATCH (:Depot {id: -1})-[r:ROAD*1..3 WHERE 2 / r.km > 0]->()-[:ROAD]->(c)"
-                    + " RETURN DISTINCT 12 / c.docks"));
+  void aViewWhoseSearchPassesALimitListsAgainUntilTheSearchFits() {
+    Member query =
+        new Member(
+            "MATCH (:Depot {id: -1})-[r:ROAD*1..2 WHERE 2 / r.km > 0]->()-[:ROAD]->(c)"
+                + " RETURN count(DISTINCT c)");
+    int far = 3000;
     try (Roads roads = new Roads(1, 0)) {
-      roads.commit(
-          setDocks(-1, 1), setDocks(-2, 1), setDocks(-3, 1), road(-1, -2, 0L), road(-2, -3, 1L));
+      roads.commit(setDocks(-1, 1), setDocks(-2, 1), setDocks(-3, 1));
+      roads.commit(road(-1, -2, 1L), road(-1, -3, 1L), road(-3, -2, 1L));
+      for (int id = 1; id <= far; id++) {
+        roads.commit(setDocks(id, 1), road(-2, id, 1L));
+      }
+      Watched unlimited = roads.watch(query);
+      var rows = unlimited.catchUp().rows();
+      long limit = unlimited.view.work() * 5 / 4;
+      unlimited.close();
+      Planner planner = new Planner(new ViewLimits(1000, limit, 64 << 20));
+      var key = planner.key(query);
       Watched watched = new Watched(planner, key, roads.graph);
-      assertThat(watched.catchUp().failure()).isNotNull();
+      assertThat(watched.catchUp().rows()).isEqualTo(rows);
 
-      roads.commit(road(-1, -2, 1L));
-      int far = 15_000;
-      for (int id = 1; id <= far; id++) {
-        roads.commit(setDocks(id, 1), road(id - 1, id, 1L));
-      }
-      assertThat(watched.catchUp().rows()).hasSize(1);
-
-      roads.commit(road(-1, -2, 0L));
+      Failure inDoubt = new QueryError("division by zero").unsettled().failure();
+      roads.commit(road(-3, -2, 0L));
       assertThat(watched.catchUp().failure())
-          .isEqualTo(new QueryError("division by zero").unsettled().failure());
-      roads.commit(road(-1, -2, 1L));
-      assertThat(watched.catchUp().rows()).hasSize(1);
+          .isEqualTo(inDoubt)
+          .isEqualTo(Watched.read(planner, key, roads.graph.pinNewest()).failure());
+      long work = watched.view.work();
+      roads.commit(Warehouse.unlink(depot(-2), "ROAD", depot(far)));
+      assertThat(watched.catchUp().failure()).isEqualTo(inDoubt);
+      assertThat(watched.view.work() - work).isLessThan(1000);
 
-      for (int id = 1; id <= far; id++) {
-        roads.commit(Warehouse.unlink(depot(id - 1), "ROAD", depot(id)));
+      roads.commit(road(-3, -2, 1L));
+      assertThat(watched.catchUp().failure()).isNull();
+      roads.commit(road(-3, -2, 0L));
+      assertThat(watched.catchUp().failure()).isEqualTo(inDoubt);
+
+      for (int id = 2; id < far; id++) {
+        roads.commit(Warehouse.unlink(depot(-2), "ROAD", depot(id)));
+        watched.catchUp();
       }
-      roads.commit(setDocks(-4, 1), road(-1, -4, 1L), road(-4, -2, 0L));
-      Result read = Watched.read(planner, key, roads.graph.pinNewest());
-      assertThat(read.failure()).isNull();
-      assertThat(watched.catchUp().toMemberResult()).isEqualTo(read.toMemberResult());
+      assertThat(watched.catchUp().rows()).containsExactly(List.of(2L));
     }
   }
 
@@ -381,12 +406,34 @@ class ListedPathsTest {
 
       roads.commit(road(-1, -2, 0L));
       assertThat(watched.catchUp().failure())
-          .isEqualTo(new QueryError("division by zero").unsettled().failure())
+          .isEqualTo(new QueryError("division by zero").failure())
           .isEqualTo(roads.read(query).failure());
-      assertThat(watched.view.work()).isLessThan(100_000);
+      assertThat(watched.view.work()).isLessThan(2000);
 
       roads.commit(road(-1, -2, 1L));
       assertThat(watched.catchUp().rows()).containsExactly(List.of(12L));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-[r:ROAD*1..2 WHERE 2 / r.km > 0]->()-[:ROAD]->(c)",
+        "-[r:ROAD*1..2 WHERE 2 / r.km > 0]->()-[:ROAD*1..2]->(c)",
+        "-[r:ROAD*1..2 WHERE 2 / r.km > c.docks]->(c)"
+      })
+  void anErrorOnALongerPathIsSettledHoweverLargeTheRestOfTheGraphIs(String pattern) {
+    Member query = new Member("MATCH (:Depot {id: -1})" + pattern + " RETURN DISTINCT c.id");
+    try (Roads roads = new Roads(200, 0)) {
+      roads.commit(setDocks(-1, 1), setDocks(-2, 1), setDocks(-3, 1), setDocks(-4, 1));
+      roads.commit(road(-1, -2, 1L), road(-1, -3, 1L), road(-3, -2, 0L), road(-2, -4, 1L));
+      Watched watched = roads.watch(query);
+
+      assertThat(watched.catchUp().failure()).isNull();
+      assertThat(watched.catchUp().rows())
+          .contains(List.of(-4L))
+          .isEqualTo(roads.read(query).rows());
+      assertThat(watched.view.work()).isLessThan(2000);
     }
   }
 
