@@ -96,7 +96,10 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | Mechanism | It assumes that | Made sure of by |
 | --- | --- | --- |
 | `Coverage` | a text can name a label or type only in the grammar's rule `labels` | walking the whole parse tree, and `CoverageTest`. What a pattern finds is tested by `Sealing` in any case. Its two caches hold 2M characters each |
-| `EarlierPolicies` | a statement changes no hidden element, so only a policy that reads other elements can come to allow one | `RandomWritePoliciesTest`, whose oracle tests every policy in both graphs. It keeps compiled conditions of at most 512 Ki characters |
+| `EarlierPolicies` | a statement changes no hidden element, so only a policy that reads other elements can come to allow one, unless a plain change came first | `RandomWritePoliciesTest`, whose oracle tests every policy in both graphs. It keeps compiled conditions of at most 512 Ki characters |
+| `WriteConditions.grounded` | a condition that is not circular finds only elements that pass without the tested one | `isCircular`, which takes a vertex with no label for any, and `WritePoliciesTest`. It keeps the conditions of at most 512 Ki characters of policies |
+| `FirstChains` | a search matches the least chain by length and then by its edges | `ListedPathsTest`, against the spelling with no bound. It keeps a row for each listed path, within the view's limit |
+| `comparesOwnKey` in the client | two expressions that are spelled alike, with no `AS` between them, have one value | `pages.test.js`. Any other list is compared with its uncut rows |
 | `WriteCheck` | every change of a commit passes through `Transaction` | its statement being the last, and `RandomWritePoliciesTest`, which compares whole graphs |
 | | the graph before the commit is the one that its statements ran on | `Draft.rewind`, which takes the draft's own source. Its sets count against the commit's memory, and its cache holds 512K characters |
 | | a condition reads a proposed edge only through `Reader`, or crosses it in `Expansion` | `WritePoliciesTest`, whose conditions read its properties and have it in a pattern. The proposals count against the commit's memory |

@@ -18,10 +18,10 @@ An element's new state was tested only in the graph after the commit. The condit
 A linked edge whose condition has a pattern is tested once more, with its new properties, in the graph before the commit. Hiding just that edge from the later graph would have let two new edges vouch for each other.
 So a commit can no longer use, for an edge between existing vertices, a right that it gains by its own changes.
 
-## What stays
+## What stayed
 
 An edge at a new vertex is exempt, since the edge to a new team's first admin has nothing else to vouch for it, and the graph doesn't tell a new team from a new user.
-Vertices are exempt too, or one commit could not create a team and its first job. `testing/known-issues/tenants/write-vouches-for-itself.js` shows both.
+Vertices are exempt too, or one commit could not create a team and its first job. [A later fix](write-vouched-for-itself.md) closed both.
 
 ## Test
 

@@ -26,6 +26,7 @@ Exempting new elements would have left the hole open, because a new grant reveal
 
 A constant change, such as `put`, may name a hidden element and give it properties that its policy allows. Later statements then see it.
 A plan still follows the changed graph to the elements that the new test rejects, so its work tells how many those are. Where the pattern doesn't mention `this` and the rest of the policy is a key, the plan may find them by the caller's filter.
+[A later fix](constant-change-revealed-a-row.md) left only the count.
 
 ## Test
 

@@ -51,6 +51,8 @@ public final class Policies {
   public enum Use {
     /** A definition's query or statement. */
     NAMED,
+    /** Such a statement after a change that is not Cypher. It is never sent. */
+    AFTER_PLAIN_CHANGE,
     /** A console's own text, from which any label with no policy hides a vertex. */
     OWN,
     /** A definition's guard that wants some row. Hiding a row must never make it hold. */
@@ -207,6 +209,17 @@ public final class Policies {
   static String forAnyGraph(String parameter) {
     Applied applied = decode(parameter);
     return applied.policies.forAnyGraph().encode(applied.use);
+  }
+
+  /**
+   * A statement as it must run after a change that is not Cypher, which may name what is hidden.
+   */
+  public static Member afterPlainChange(Member statement) {
+    String parameter = parameterOf(statement);
+    Applied applied = parameter == null || isWriteCheck(statement) ? null : decode(parameter);
+    return applied != null && applied.use == Use.NAMED && applied.policies.isClosed
+        ? applied.policies.applyTo(statement, Use.AFTER_PLAIN_CHANGE)
+        : statement;
   }
 
   public boolean isEmpty() {

@@ -244,7 +244,13 @@ final class RandomWritePoliciesTest {
       String expected = codeOf(alone.apply(leader.nowMillis, sent.body));
       if (sent.isChecked && expected.equals("ok")) {
         NaiveGraph after = contents(alone);
-        if (policies.allowsWrite(before, after) && !dropsLastPolicy(before, after)) {
+        boolean vouchesForItself =
+            sent.answer.getFirst() instanceof Failure failure
+                && failure.message().contains("grant itself")
+                && policies.restsOnItself(before, after);
+        if (policies.allowsWrite(before, after)
+            && !dropsLastPolicy(before, after)
+            && !vouchesForItself) {
           allowed++;
         } else {
           refused++;

@@ -64,6 +64,38 @@ final class WritePoliciesTest {
                   "PINS",
                   "true",
                   "EXISTS { (:User {id: $auth.sub})-[this {n: 1}]->(:Post) }"),
+              new Definition.Policy(
+                  false, "Grant", "true", "EXISTS { (:Grant {user: $auth.sub, team: this.team}) }"),
+              new Definition.Policy(
+                  false, "Lead", "true", "EXISTS { (:Deputy {user: $auth.sub}) }"),
+              new Definition.Policy(
+                  false, "Deputy", "true", "EXISTS { (:Lead {user: $auth.sub}) }"),
+              new Definition.Policy(
+                  false, "Seat", "true", "(this)-[:AT]->(:Team)<-[:AT]-(:Seat {user: $auth.sub})"),
+              new Definition.Policy(
+                  false,
+                  "Job",
+                  "true",
+                  "EXISTS { (:User {id: $auth.sub})-[:IN]->(:Team {id: this.team}) }"),
+              new Definition.Policy(
+                      false,
+                      "Folder",
+                      "(this)-[:AT*0..4]->(:Folder)<-[:SEES]-(:User {id: $auth.sub})")
+                  .restated(),
+              new Definition.Policy(false, "Club", "(this)<-[:LIKES]-(:User {id: $auth.sub})")
+                  .restated(),
+              new Definition.Policy(
+                      false,
+                      "Deal",
+                      "this.team IN [(:User {id: $auth.sub})-[:IN]->(t:Team) | t.id]")
+                  .restated(),
+              new Definition.Policy(false, "Bot", "true").restated(),
+              new Definition.Policy(
+                  true,
+                  "RUNS",
+                  "true",
+                  "EXISTS { (:Bot {id: $auth.sub})-[:RUNS]->(:Team {id: endNode(this).id}) }"),
+              new Definition.Policy(true, "AT", "true").restated(),
               new Definition.Policy(true, "SEES", "true").restated(),
               new Definition.Policy(true, "LIKES", "true", "startNode(this).id = $auth.sub")));
 
@@ -135,6 +167,103 @@ final class WritePoliciesTest {
       assertRefusedFor(broken, outcome);
       assertThat(store.leader.graph.revision()).isEqualTo(revision);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          CREATE (:Grant {user: 'bo', team: 1}) @
+          MATCH (g:Grant {id: 1}) SET g.n = 1 @
+          CREATE (:Grant {user: 'ann', team: 2}) @ Grant
+          CREATE (:Grant {user: 'ann', team: 2}), (:Grant {user: 'ann', team: 2}) @ Grant
+          MATCH (g:Grant {id: 1}) SET g.team = 2 @ Grant
+          MATCH (l:Load {id: 1}) SET l:Grant, l.user = 'ann', l.team = 2 @ Grant
+          CREATE (:Lead {user: 'ann'}), (:Deputy {user: 'ann'}) @ Lead
+          MATCH (t:Team {id: 1}) CREATE (:Seat {user: 'bo'})-[:AT]->(t) @
+          MATCH (t:Team {id: 3}) UNWIND [1, 2] AS i CREATE (:Seat {user: 'ann'})-[:AT]->(t) @ Seat
+          MATCH (t:Team {id: 3}) CREATE (:Bot {id: 'ann'})-[:RUNS]->(t) @ RUNS
+          CREATE (:Bot {id: 'ann'})-[:RUNS]->(t:Team {id: 4})<-[:RUNS]-(:Bot {id: 'bo'}) @
+          MATCH (u:User {id: 'ann'}) CREATE (u)-[:IN {role: 'admin'}]->(:Team {id: 4}), (:Job {team: 4}) @
+          MATCH (u:User {id: 'ann'}) CREATE (u)-[:SEES]->(:Folder)<-[:AT]-(:Folder) @
+          MATCH (f:Folder {id: 1}) CREATE (f)<-[:AT]-(:Folder)<-[:AT]-(:Folder) SET f.n = 1 @
+          """)
+  void aCommitCannotGiveItselfTheRightThatItNeeds(String statement, String broken) {
+    store.run(
+        """
+        MATCH (u:User {id: 'ann'}), (t:Team {id: 1})
+        CREATE (:Grant {id: 1, user: 'ann', team: 1}), (:Seat {user: 'ann'})-[:AT]->(t), (u)-[:SEES]->(:Folder {id: 1})
+        """);
+
+    aStatementIsRefusedByThePolicyThatItBreaks(statement, broken);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          MATCH (:User {id: 'ann'})-[e:SEES]->(:Depot {id: 1}) DELETE e @ Depot
+          MATCH (f:Folder {id: 1}) DETACH DELETE f @ Folder
+          MATCH (:User {id: 'bo'})-[e:SEES]->(:Depot {id: 1}) DELETE e @
+          MATCH (:User {id: 'ann'})-[e:LIKES]->(:Club) DELETE e @
+          """)
+  void aSharedVertexIsLeftToOthersOnlyByAnEdgeThatHasACondition(String statement, String broken) {
+    store.run(
+        """
+        MATCH (ann:User {id: 'ann'}), (bo:User {id: 'bo'}), (d:Depot {id: 1})
+        CREATE (bo)-[:SEES]->(d), (ann)-[:LIKES]->(:Club)<-[:LIKES]-(bo),
+          (ann)-[:SEES]->(:Folder {id: 1})<-[:AT]-(:Folder {id: 2})<-[:SEES]-(bo)
+        """);
+
+    aStatementIsRefusedByThePolicyThatItBreaks(statement, broken);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"MATCH (x:Load)", "MATCH (x:Load {id: 2})", "MATCH (x)", "MATCH (x:Post)"})
+  void aConstantChangeRevealsNothing(String match) {
+    store.run("MATCH (l:Load {id: 2}) SET l.sum = 555 CREATE (:Post:Old {id: 3, sum: 555})");
+    var claim = new Change.Put(new VertexId("Load", 2L), Update.setting(Map.of("owner", "ann")));
+    var strip =
+        new Change.Put(
+            new VertexId("Post", 3L),
+            new Update(Map.of(), Map.of(), false, false, Map.of("Old", false)));
+
+    Outcome outcome =
+        store.commit(asAnn(claim, strip, statement(match + " WHERE x.sum / 0 > 1 RETURN 1")));
+
+    assertRefusedFor("Post", outcome);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {555, 556})
+  void theWorkAfterAGrantIsTheSameWhateverAFilterFindsAmongHiddenRows(int sum) {
+    store.run("UNWIND range(1, 2000) AS i CREATE (:Deal {team: 3, sum: 555})");
+    Change join = statement("MATCH (u:User {id: 'ann'}), (t:Team {id: 3}) CREATE (u)-[:IN]->(t)");
+    Change read =
+        statement(
+            "UNWIND range(1, 2000) AS i MATCH (d:Deal {sum: %d + 0 * i}) RETURN d".formatted(sum));
+
+    assertThat(((Failure) store.commit(asAnn(join, read))).code())
+        .isEqualTo(ErrorCode.TOO_EXPENSIVE);
+    assertThat(Statements.column(store.commit(asAnn(statement("CREATE (:Bot)"), read)))).isEmpty();
+  }
+
+  @Test
+  void aStatementSeesWhatAConstantChangeHasCreatedOrCouldSee() {
+    Update owned = Update.setting(Map.of("owner", "ann", "n", 1L));
+    Outcome outcome =
+        store.commit(
+            asAnn(
+                new Change.Put(new VertexId("Load", 1L), owned),
+                new Change.Put(new VertexId("Load", 4L), owned),
+                statement("MATCH (l:Load {n: 1}) RETURN l.id ORDER BY l.id")));
+
+    assertThat(Statements.column(outcome)).containsExactly(1L, 4L);
   }
 
   @Test

@@ -1,11 +1,17 @@
 package dev.abreast.transaction;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.model.Cache;
+import dev.abreast.model.Definition;
+import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Vertex;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,32 +28,36 @@ final class EarlierPolicies {
   private final Transaction transaction;
   private final Map<String, @Nullable Object> claims;
   private final Map<Policy, Run> runs = new HashMap<>();
+  private final Policies policies;
 
   EarlierPolicies(Transaction transaction, Map<String, @Nullable Object> claims) {
     this.transaction = transaction;
     this.claims = claims;
+    policies = Policies.decode((String) requireNonNull(claims.get(Policies.PARAMETER))).policies();
   }
 
   /** As {@link dev.abreast.cypher.value.ScalarFunction#HELD_BEFORE}. */
-  boolean held(Entity element, String name, String condition) {
+  boolean held(Entity element) {
     return transaction.readEarlier(before -> {
-      Entity stored = storedAs(element, name, before.reader);
-      if (stored == null) {
-        return true;
+      if (element instanceof Edge edge) {
+        Edge stored = before.reader.find(edge.id());
+        return stored == null || holds(policies.types().get(edge.type()), stored, before);
       }
-      var policy = new Policy(condition, element instanceof Edge);
-      Run run = runs.computeIfAbsent(policy, _ -> start(policy, before));
-      return run.program.accepts(run, stored);
+      VertexId id = ((Vertex) element).id();
+      Vertex stored = before.reader.find(id.label(), id.id());
+      return stored == null
+          || Stream.concat(Stream.of(id.label()), before.reader.otherLabels(stored).stream())
+              .allMatch(label -> holds(policies.labels().get(label), stored, before));
     });
   }
 
-  private static @Nullable Entity storedAs(Entity element, String name, Reader reader) {
-    if (element instanceof Vertex vertex) {
-      Vertex stored = reader.find(vertex.id().label(), vertex.id().id());
-      return stored != null && reader.hasLabel(stored, name) ? stored : null;
+  private boolean holds(@Nullable String condition, Entity stored, Transaction before) {
+    if (condition == null || condition.equals(Definition.Policy.PUBLIC)) {
+      return true;
     }
-    Edge edge = (Edge) element;
-    return edge.type().equals(name) ? reader.find(edge.id()) : null;
+    var policy = new Policy(condition, stored instanceof Edge);
+    Run run = runs.computeIfAbsent(policy, _ -> start(policy, before));
+    return run.program.accepts(run, stored);
   }
 
   private Run start(Policy policy, Transaction before) {

@@ -68,11 +68,11 @@ final class Operations {
     }
     if (function == ScalarFunction.HELD_BEFORE) {
       return !run.transaction.hasChanges()
-          || run.earlierPolicies()
-              .held(
-                  (Entity) requireNonNull(arguments[0].eval(run, row)),
-                  (String) requireNonNull(arguments[1].eval(run, row)),
-                  (String) requireNonNull(arguments[2].eval(run, row)));
+          || run.earlierPolicies().held((Entity) requireNonNull(arguments[0].eval(run, row)));
+    }
+    if (function == ScalarFunction.HAS_NEW_VERTEX) {
+      Object part = arguments[0].eval(run, row);
+      return run.transaction.readEarlier(before -> before.reader.lacksVertexOf(part));
     }
     @Nullable Object[] values = new Object[arguments.length];
     for (int i = 0; i < values.length; i++) {

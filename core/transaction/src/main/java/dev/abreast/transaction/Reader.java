@@ -73,8 +73,8 @@ final class Reader implements GraphReader {
     boolean includeIndex;
   }
 
-  /** An edge that a condition is asked about, with properties that the data don't give it. */
-  private record Proposal(Edge edge, Map<String, Object> properties) {}
+  /** An element that a condition is asked about, with properties that the data don't give it. */
+  private record Proposal(Entity element, Map<String, Object> properties) {}
 
   private @Nullable Proposal proposal;
 
@@ -90,8 +90,8 @@ final class Reader implements GraphReader {
   }
 
   /** Has this very object read as if it had these properties, until the next is proposed. */
-  void propose(Edge edge, Map<String, Object> properties) {
-    proposal = new Proposal(edge, properties);
+  void propose(Entity element, Map<String, Object> properties) {
+    proposal = new Proposal(element, properties);
   }
 
   /** No listing has such an edge. */
@@ -99,9 +99,9 @@ final class Reader implements GraphReader {
     return proposedFor(edge) != null;
   }
 
-  @SuppressWarnings("ReferenceEquality") // A pattern that finds the same edge reads the data.
+  @SuppressWarnings("ReferenceEquality") // A pattern that finds the same element reads the data.
   private @Nullable Map<String, Object> proposedFor(Entity entity) {
-    return proposal != null && proposal.edge == entity ? proposal.properties : null;
+    return proposal != null && proposal.element == entity ? proposal.properties : null;
   }
 
   /** Notes that the statement has created an edge, which is not the one that had its id before. */
@@ -128,6 +128,16 @@ final class Reader implements GraphReader {
     budget.charge(STEPS_PER_LISTED);
     Object key = asId(id);
     return key == null ? null : data.find(new VertexId(label, key));
+  }
+
+  /** Whether the data lack a vertex, or an end of an edge or of any in a list. */
+  boolean lacksVertexOf(@Nullable Object part) {
+    return switch (part) {
+      case Vertex vertex -> find(vertex.id().label(), vertex.id().id()) == null;
+      case Edge edge -> lacksVertexOf(edge.from()) || lacksVertexOf(edge.to());
+      case List<?> edges -> edges.stream().anyMatch(this::lacksVertexOf);
+      case null, default -> false;
+    };
   }
 
   @Nullable Edge find(EdgeId id) {

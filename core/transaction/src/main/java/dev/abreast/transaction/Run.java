@@ -12,6 +12,7 @@ import dev.abreast.cypher.value.Regex;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one run of a {@link Program}. */
@@ -32,6 +33,7 @@ final class Run {
   private final Map<String, @Nullable Object> parameters;
   private @Nullable Map<String, @Nullable Regex> regexes;
   private @Nullable EarlierPolicies earlierPolicies;
+  private @Nullable Run earlier;
 
   Run(Program program, Map<String, @Nullable Object> parameters, Transaction transaction) {
     this.program = program;
@@ -49,6 +51,17 @@ final class Run {
       earlierPolicies = new EarlierPolicies(transaction, parameters);
     }
     return earlierPolicies;
+  }
+
+  /** Lends out a run of the same program on the graph as it was before the commit. */
+  <T> T readEarlier(Function<Run, T> reads) {
+    return transaction.readEarlier(before -> {
+      if (earlier == null) {
+        before.followIndexes(program, _ -> {});
+        earlier = new Run(program, parameters, before);
+      }
+      return reads.apply(earlier);
+    });
   }
 
   void note(@Nullable QueryError error) {

@@ -1,5 +1,7 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.Logic;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.transaction.Data.Vertex;
@@ -8,9 +10,11 @@ import dev.abreast.transaction.Pattern.Rest;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link Move.Union}. It leaves the conditions to be tested later, the policies too. */
@@ -23,6 +27,10 @@ final class UnionWalk implements Pattern.Step {
   private final Node node;
   private final boolean stops;
   private final List<Branch> branches = new ArrayList<>();
+
+  /** The policies' gates and keys that have a pattern, so that a commit can change their values. */
+  private final List<Term> changeable = new ArrayList<>();
+
   private final Pattern.Step otherwise;
   private final Rest rest;
 
@@ -38,6 +46,13 @@ final class UnionWalk implements Pattern.Step {
               each.gates().stream().map(terms::test).toList(),
               new Tuples(each.groups(), terms),
               new Spans(each.stretch(), terms)));
+      Stream<Expr> keys =
+          each.groups().stream()
+              .filter(Move.Values::isOfPolicy)
+              .flatMap(key -> Stream.ofNullable(key.value()));
+      Stream.concat(each.gates().stream(), keys)
+          .filter(value -> Parts.of(value).anyMatch(Expr.Subquery.class::isInstance))
+          .forEach(value -> changeable.add(terms.of(value)));
     }
   }
 
@@ -76,10 +91,13 @@ final class UnionWalk implements Pattern.Step {
     all.forEach(each -> Tuples.forEach(each.groups, group -> taker.accept(each.span.in(group))));
   }
 
-  /** Null if an index is missing, or a filter fails for every vertex. */
+  /** Null if an index is missing or could find hidden vertices, or a filter fails for every one. */
   private @Nullable List<Stretches> stretchesFor(Matcher matcher) {
     List<Stretches> all = new ArrayList<>();
     try {
+      if (hasOtherKeys(matcher.run, matcher.row)) {
+        return null;
+      }
       for (Branch branch : branches) {
         if (!matcher.reader.has(branch.index)) {
           return null;
@@ -92,6 +110,25 @@ final class UnionWalk implements Pattern.Step {
       return all;
     } catch (QueryError _) {
       return null;
+    }
+  }
+
+  /** What a commit has opened by its own changes stays hidden from it. */
+  private boolean hasOtherKeys(Run run, Row row) {
+    if (changeable.isEmpty() || !run.transaction.hasChanges()) {
+      return false;
+    }
+    return changeable.stream()
+        .anyMatch(term ->
+            !outcomeOf(term, run, row)
+                .equals(run.readEarlier(before -> outcomeOf(term, before, row))));
+  }
+
+  private static Object outcomeOf(Term term, Run run, Row row) {
+    try {
+      return Optional.ofNullable(run.weighed(term, row));
+    } catch (QueryError error) {
+      return error;
     }
   }
 

@@ -3,14 +3,11 @@ package dev.abreast.transaction;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.cypher.Policies;
-import dev.abreast.cypher.ast.Expr;
-import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.check.PolicyPatterns;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.Cache;
 import dev.abreast.model.Change;
-import dev.abreast.model.Definition;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
@@ -26,8 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,29 +36,18 @@ import org.jspecify.annotations.Nullable;
  * <p>Where a condition follows edges, a new edge can give a vertex to another owner. So each end of
  * an edge that the commit links must still pass such a condition, if it did before. An edge can
  * also grant the very right that its own condition asks for. So one between two vertices that were
- * there before must pass in the earlier graph too, with the properties that the commit gives it.
+ * there before must pass in the earlier graph too, with the properties that the commit gives it. So
+ * must a stored vertex whose condition is circular. What is new must pass such a condition in its
+ * {@linkplain WriteConditions#grounded grounded form} too.
+ *
+ * <p>Sharing a vertex and then leaving it hands it over as well. That takes an edge type whose own
+ * condition allows it.
  */
 final class WriteCheck {
-  private static final int CACHED_CHARS = 1 << 19;
+  private static final String HANDOVER =
+      ", since only an edge whose type has a writable condition can leave a vertex to others";
 
-  private static final Cache<String, Rules> recent = new Cache<>(CACHED_CHARS);
-
-  /**
-   * The compiled conditions, without those that are {@code true}.
-   *
-   * @param withPatterns the labels whose conditions follow edges
-   * @param typesWithPatterns the same for edge types
-   * @param declared each label that has a policy
-   */
-  private record Rules(
-      Map<String, Program> labels,
-      Map<String, Program> types,
-      Set<String> withPatterns,
-      Set<String> typesWithPatterns,
-      Set<String> declared,
-      List<Program> indexed) {}
-
-  private final Rules rules;
+  private final WriteConditions rules;
   private final Map<String, @Nullable Object> claims;
   private final Budget budget;
 
@@ -73,57 +58,25 @@ final class WriteCheck {
   /** The vertices that the commit leaves with no label that has a policy. */
   private final Set<VertexId> undeclared = new HashSet<>();
 
-  /** The ends of the linked edges, and the labels whose conditions each fails afterwards. */
+  /** The ends of the deleted edges of {@linkplain WriteConditions#openTypes open types}. */
+  private final Set<VertexId> unlinkedEnds = new LinkedHashSet<>();
+
+  /** The ends of those and of the linked edges, and the labels whose conditions each now fails. */
   private final Map<VertexId, List<String>> failedByEnd = new LinkedHashMap<>();
 
-  /** The linked edges whose conditions follow edges, as the commit leaves them. */
-  private final List<Linked> linked = new ArrayList<>();
+  /** The written elements that could vouch for themselves, as the commit leaves them. */
+  private final List<Written> vouching = new ArrayList<>();
 
-  private record Linked(Edge edge, Map<String, Object> properties) {}
+  /** Those of them that are new vertices, or edges at one. */
+  private final List<Written> created = new ArrayList<>();
+
+  /** An element, and one of its labels or its type. */
+  private record Written(Entity element, String name, Map<String, Object> properties) {}
 
   WriteCheck(Member statement, Budget budget) {
     this.budget = budget;
     claims = statement.params();
-    rules = rulesOf(requireNonNull(Policies.parameterOf(statement)));
-  }
-
-  private static Rules rulesOf(String parameter) {
-    Rules rules = recent.get(parameter);
-    if (rules == null) {
-      Policies conditions = Policies.decode(parameter).policies();
-      Map<String, Program> labels = compile(conditions.labels(), false);
-      Map<String, Program> types = compile(conditions.types(), true);
-      List<Program> indexed =
-          Stream.concat(labels.values().stream(), types.values().stream())
-              .filter(each -> !each.indexes.isEmpty() || !each.rivalIndexes.isEmpty())
-              .toList();
-      Set<String> declared = conditions.labels().keySet();
-      rules =
-          new Rules(labels, types, withPatterns(labels), withPatterns(types), declared, indexed);
-      recent.put(parameter, rules, parameter.length());
-    }
-    return rules;
-  }
-
-  private static Set<String> withPatterns(Map<String, Program> conditions) {
-    return conditions.entrySet().stream()
-        .filter(each -> hasPattern(each.getValue()))
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toUnmodifiableSet());
-  }
-
-  private static boolean hasPattern(Program condition) {
-    return Parts.of(condition.query.shape()).anyMatch(Expr.Subquery.class::isInstance);
-  }
-
-  private static Map<String, Program> compile(Map<String, String> conditions, boolean isOfEdges) {
-    Map<String, Program> programs = new TreeMap<>();
-    conditions.forEach((name, text) -> {
-      if (!text.equals(Definition.Policy.PUBLIC)) {
-        programs.put(name, Program.ofCondition(text, isOfEdges));
-      }
-    });
-    return programs;
+    rules = WriteConditions.of(requireNonNull(Policies.parameterOf(statement)));
   }
 
   /** The conditions that would use an index. */
@@ -144,8 +97,15 @@ final class WriteCheck {
           note(id, edges);
       case Change.Unlink(EdgePattern pattern) when rules.types.containsKey(pattern.type()) ->
           matches(pattern, reader).forEach(id -> note(id, edges));
+      case Change.Unlink(EdgePattern pattern) when rules.openTypes.contains(pattern.type()) ->
+          matches(pattern, reader).forEach(this::noteUnlinked);
       default -> {}
     }
+  }
+
+  private void noteUnlinked(EdgeId id) {
+    note(id.from(), unlinkedEnds);
+    note(id.to(), unlinkedEnds);
   }
 
   private <T> void note(T id, Set<T> touched) {
@@ -183,14 +143,37 @@ final class WriteCheck {
    * @throws AbreastException {@code forbidden}, which names only a label or a type
    */
   void run(Transaction after) {
-    if (!vertices.isEmpty() || !edges.isEmpty()) {
-      new Pass(after, false).testAll();
+    if (vertices.isEmpty() && edges.isEmpty() && unlinkedEnds.isEmpty()) {
+      return;
+    }
+    if (!deleted.isEmpty() && !rules.openTypes.isEmpty()) {
       after.readEarlier(before -> {
-        rules.indexed.forEach(condition -> before.followIndexes(condition, _ -> {}));
-        new Pass(before, true).testAll();
+        deleted.forEach(id -> noteOpenEdgesOf(id, before.reader));
         return true;
       });
     }
+    var later = new Pass(after, false);
+    later.testAll();
+    after.readEarlier(before -> {
+      rules.indexed.forEach(condition -> before.followIndexes(condition, _ -> {}));
+      new Pass(before, true).testAll();
+      return true;
+    });
+    created.forEach(later::requireGrounded);
+  }
+
+  private void noteOpenEdgesOf(VertexId id, Reader reader) {
+    Vertex vertex = find(id, reader);
+    if (vertex != null) {
+      for (String type : rules.openTypes) {
+        edgesOf(vertex, type, reader).forEach(edge -> noteUnlinked(edge.id()));
+      }
+    }
+  }
+
+  private static Stream<Edge> edgesOf(Vertex vertex, @Nullable String type, Reader reader) {
+    return Stream.of(true, false)
+        .flatMap(outgoing -> reader.edges(vertex, type, outgoing).stream());
   }
 
   /** The tests on one of the two graphs. */
@@ -218,36 +201,78 @@ final class WriteCheck {
         if (edge != null) {
           test(edge);
           noteLinked(edge);
-          noteEnd(edge.from());
-          noteEnd(edge.to());
+          noteEnd(edge.from(), _ -> true);
+          noteEnd(edge.to(), _ -> true);
         }
       }
       if (isBefore) {
         failedByEnd.forEach(this::requireFailedBefore);
-        linked.forEach(this::requireAllowedBefore);
+        vouching.forEach(this::requireAllowedBefore);
+      } else {
+        for (VertexId id : unlinkedEnds) {
+          Vertex end = find(id, reader);
+          if (end != null) {
+            noteEnd(end, label -> isStillLinked(end, label));
+          }
+        }
       }
+    }
+
+    /** Whether it has an edge by which a condition could give it to someone else. */
+    private boolean isStillLinked(Vertex end, String label) {
+      PolicyPatterns patterns = requireNonNull(rules.withPatterns.get(label));
+      return edgesOf(end, null, reader).anyMatch(edge -> patterns.follows(edge.type()));
     }
 
     private void noteLinked(Edge edge) {
-      if (!isBefore && rules.typesWithPatterns.contains(edge.type())) {
+      if (rules.typesWithPatterns.containsKey(edge.type())) {
+        noteVouching(edge, edge.type());
+      }
+    }
+
+    private void noteVouching(Entity element, String name) {
+      if (!isBefore) {
         budget.take(HeapBytes.TRACKED);
-        linked.add(new Linked(edge, reader.properties(edge)));
+        vouching.add(new Written(element, name, reader.properties(element)));
       }
     }
 
-    /** An edge at a new vertex may vouch for itself, as that to the vertex's first owner must. */
-    private void requireAllowedBefore(Linked later) {
-      EdgeId id = later.edge.id();
-      Vertex from = find(id.from(), reader);
-      Vertex to = find(id.to(), reader);
-      if (from != null && to != null) {
-        var proposed = new Edge(later.edge.handle(), from, id.type(), to, id.key());
-        reader.propose(proposed, later.properties);
-        test(proposed);
+    private void requireAllowedBefore(Written later) {
+      Entity proposed = asItWas(later.element);
+      if (proposed == null) {
+        created.add(later);
+        return;
+      }
+      reader.propose(proposed, later.properties);
+      require(
+          (proposed instanceof Edge ? rules.types : rules.labels).get(later.name), proposed, later);
+    }
+
+    /** A new object for the element among the earlier vertices, or null if one of those is new. */
+    private @Nullable Entity asItWas(Entity element) {
+      if (element instanceof Edge edge) {
+        Vertex from = find(edge.from().id(), reader);
+        Vertex to = find(edge.to().id(), reader);
+        return from == null || to == null
+            ? null
+            : new Edge(edge.handle(), from, edge.type(), to, edge.id().key());
+      }
+      Vertex stored = find(((Vertex) element).id(), reader);
+      return stored == null ? null : new Vertex(stored.handle(), stored.id());
+    }
+
+    void requireGrounded(Written later) {
+      require(rules.grounded(later.name, later.element instanceof Edge), later.element, later);
+    }
+
+    private void require(@Nullable Program condition, Entity element, Written written) {
+      if (condition != null && !holds(condition, element)) {
+        String kind = element instanceof Edge ? "edge type" : "label";
+        throw refusal(kind, written.name, ", since a commit can't grant itself the right to it");
       }
     }
 
-    private void noteEnd(Vertex end) {
+    private void noteEnd(Vertex end, Predicate<String> counts) {
       if (isBefore
           || rules.withPatterns.isEmpty()
           || vertices.contains(end.id())
@@ -258,7 +283,8 @@ final class WriteCheck {
       failedByEnd.put(
           end.id(),
           labelsOf(end).stream()
-              .filter(label -> rules.withPatterns.contains(label) && !passes(end, label))
+              .filter(label -> rules.withPatterns.containsKey(label) && !passes(end, label))
+              .filter(counts)
               .toList());
     }
 
@@ -266,7 +292,7 @@ final class WriteCheck {
     private void requireFailedBefore(VertexId end, List<String> labels) {
       for (String label : labels) {
         if (passes(requireNonNull(find(end, reader)), label)) {
-          throw refusal("label", label);
+          throw refusal("label", label, unlinkedEnds.contains(end) ? HANDOVER : "");
         }
       }
     }
@@ -289,19 +315,21 @@ final class WriteCheck {
       for (String label : labels) {
         if (rules.labels.containsKey(label)
             && (undeclared.contains(vertex.id()) || !passes(vertex, label))) {
-          throw refusal("label", label);
+          throw refusal("label", label, "");
+        }
+        if (rules.grounded(label, false) != null) {
+          noteVouching(vertex, label);
         }
       }
       if (isBefore && !rules.types.isEmpty() && deleted.contains(vertex.id())) {
-        reader.edges(vertex, null, true).forEach(this::test);
-        reader.edges(vertex, null, false).forEach(this::test);
+        edgesOf(vertex, null, reader).forEach(this::test);
       }
     }
 
     private void test(Edge edge) {
       Program condition = rules.types.get(edge.type());
       if (condition != null && !holds(condition, edge)) {
-        throw refusal("edge type", edge.type());
+        throw refusal("edge type", edge.type(), "");
       }
     }
 
@@ -311,10 +339,10 @@ final class WriteCheck {
     }
   }
 
-  private static AbreastException refusal(String kind, String name) {
+  private static AbreastException refusal(String kind, String name, String reason) {
     return new AbreastException(
         ErrorCode.FORBIDDEN,
-        "the policy for the %s %s does not allow this write; nothing was applied"
-            .formatted(kind, Literals.quote(name)));
+        "the policy for the %s %s does not allow this write%s; nothing was applied"
+            .formatted(kind, Literals.quote(name), reason));
   }
 }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -181,7 +182,61 @@ public final class RandomPolicies {
   public boolean allowsWrite(NaiveGraph before, NaiveGraph after) {
     return allowsWhatDiffers(before, after)
         && allowsWhatDiffers(after, before)
-        && keepsEnds(before, after);
+        && keepsEnds(before, after)
+        && !handsOver(before, after);
+  }
+
+  /**
+   * Whether the loss of an edge that anyone may write takes an end out of a condition, and that end
+   * still has an edge which the condition follows.
+   */
+  private boolean handsOver(NaiveGraph before, NaiveGraph after) {
+    var all = new Member("MATCH (this)-[e]-() RETURN e, this, elementId(this)");
+    var later = ((Rows) NaiveEvaluator.evaluate(all, after)).rows();
+    for (var row : ((Rows) NaiveEvaluator.evaluate(all, before)).rows()) {
+      EdgeId lost = ((Edge) requireNonNull(row.getFirst())).id();
+      if (after.edges().containsKey(lost)
+          || !Definition.Policy.PUBLIC.equals(policies.types().get(lost.type()))
+          || policies.labels().values().stream().noneMatch(each -> follows(each, lost))) {
+        continue;
+      }
+      var one = new Member("MATCH (this)", Map.of("it", String.valueOf(row.getLast())));
+      for (var kept : later) {
+        if (Objects.equals(kept.getLast(), row.getLast())
+            && kept.getFirst() instanceof Edge edge
+            && conditionsOf(kept.get(1))
+                .filter(each -> follows(each, edge.id()))
+                .anyMatch(each -> !allows(each, one, after) && allows(each, one, before))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean follows(String condition, EdgeId edge) {
+    return condition.contains("[*") || condition.contains("[:" + edge.type() + "]");
+  }
+
+  /**
+   * Whether a written vertex passes a condition only by the commit's other changes. The commit may
+   * then be refused for granting itself a right.
+   */
+  public boolean restsOnItself(NaiveGraph before, NaiveGraph after) {
+    var all = new Member("MATCH (this) RETURN this, elementId(this)");
+    var rows = new ArrayList<>(((Rows) NaiveEvaluator.evaluate(all, after)).rows());
+    rows.removeAll(((Rows) NaiveEvaluator.evaluate(all, before)).rows());
+    for (var row : rows) {
+      Vertex vertex = (Vertex) requireNonNull(row.getFirst());
+      var vertices = new LinkedHashMap<>(before.vertices());
+      vertices.put(vertex.id(), requireNonNull(after.vertices().get(vertex.id())));
+      NaiveGraph alone = partOf(before, vertices, new LinkedHashMap<>(before.edges()));
+      var one = new Member("MATCH (this)", Map.of("it", String.valueOf(row.getLast())));
+      if (conditionsOf(vertex).anyMatch(each -> !allows(each, one, alone))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether each end of a new or changed edge still passes the conditions that it passed. */

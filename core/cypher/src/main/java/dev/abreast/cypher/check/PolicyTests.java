@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ final class PolicyTests {
   /** Whether changes may have come first, which must reveal nothing that was hidden before them. */
   private final boolean followsChanges;
 
+  /** Whether one of those is not Cypher, and so may have changed a hidden element itself. */
+  private final boolean followsPlainChange;
+
   private final Kind vertices;
   private final Kind edges;
 
@@ -50,12 +54,27 @@ final class PolicyTests {
     needsAllDeclared = applied.use() == Policies.Use.OWN;
     hidesUndeclared = needsAllDeclared || applied.policies().isClosed();
     followsChanges = checker.isOfStatement && applied.policies().isClosed();
+    followsPlainChange = applied.use() == Policies.Use.AFTER_PLAIN_CHANGE;
     vertices = new Kind(applied.policies().labels(), Types.VERTEX);
     edges = new Kind(applied.policies().types(), Types.EDGE);
   }
 
   /** Those for a vertex that has this label, or any if it is null. */
   List<Expr> ofVertex(Variable vertex, @Nullable String label) {
+    return alsoBefore(vertex, ofVertexNow(vertex, label));
+  }
+
+  private List<Expr> alsoBefore(Variable element, List<Expr> tests) {
+    return followsPlainChange && !tests.isEmpty()
+        ? Stream.concat(tests.stream(), Stream.of(heldBefore(element))).distinct().toList()
+        : tests;
+  }
+
+  private static Expr heldBefore(Variable element) {
+    return new Expr.Call(ScalarFunction.HELD_BEFORE, List.of(element));
+  }
+
+  private List<Expr> ofVertexNow(Variable vertex, @Nullable String label) {
     if (label == null) {
       return ofUnknownLabel(vertex);
     }
@@ -109,6 +128,10 @@ final class PolicyTests {
    * Those for an edge of one of these types, or of any if there are none. Its ends have their own.
    */
   List<Expr> ofEdge(Variable edge, List<String> types) {
+    return alsoBefore(edge, ofEdgeNow(edge, types));
+  }
+
+  private List<Expr> ofEdgeNow(Variable edge, List<String> types) {
     Collection<String> possible = types.isEmpty() ? edges.conditions.keySet() : types;
     List<Expr> declared =
         possible.stream()
@@ -204,8 +227,7 @@ final class PolicyTests {
           checker.policy(parsed.computeIfAbsent(name, _ -> Syntax.parseCondition(text)), element);
       List<Expr> tests = new ArrayList<>();
       if (followsChanges && readsOtherElements(policy)) {
-        List<Expr> arguments = List.of(element, new Expr.Literal(name), new Expr.Literal(text));
-        tests.add(new Expr.Call(ScalarFunction.HELD_BEFORE, arguments));
+        tests.add(heldBefore(element));
       }
       tests.addAll(new ClockTests(checker.typing).last(Expressions.conjuncts(policy)));
       return List.copyOf(tests);

@@ -121,7 +121,7 @@ public final class QueryRun {
   @Nullable String check(int flags, Bytes in) {
     if (verdicts == null) {
       return this.<@Nullable String>refusing(() -> {
-        Prepared query = read(in, false);
+        Prepared query = read(in, false, false);
         Guard.ByQuery guard = QueryGuards.guard(flags, query.member, in);
         return requireNonNull(transaction).check(guard, query.program);
       });
@@ -184,7 +184,8 @@ public final class QueryRun {
     while (statements.size() < count) {
       int changesBefore = commit.in.readVarint();
       index = changesBefore + statements.size();
-      statements.add(new Statement(changesBefore, refusing(() -> read(commit.in, true))));
+      statements.add(
+          new Statement(changesBefore, refusing(() -> read(commit.in, true, changesBefore > 0))));
     }
     return count > 0;
   }
@@ -255,12 +256,13 @@ public final class QueryRun {
     return kept;
   }
 
-  private Prepared read(Bytes in, boolean mayWrite) {
+  private Prepared read(Bytes in, boolean mayWrite, boolean followsPlainChange) {
     int start = in.at;
     int parameterBytes = QueryGuards.skipMember(in);
     budget.charge(parameterBytes / PARAMETER_BYTES_PER_STEP);
     budget.take(HeapBytes.ofJson(in.data, in.at - parameterBytes, in.at));
-    Member member = QueryGuards.member(in.seek(start));
+    Member sent = QueryGuards.member(in.seek(start));
+    Member member = followsPlainChange ? Policies.afterPlainChange(sent) : sent;
     return new Prepared(member, requireNonNull(transaction).prepare(member, mayWrite, indexes));
   }
 
