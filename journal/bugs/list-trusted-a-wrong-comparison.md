@@ -12,7 +12,7 @@ A list that used `sortsAfter` was no longer compared with its uncut rows. That f
 
 ## Fix
 The list keeps the tail from before its last end, which the node already has, and compares that and its head with the pages. So each end is checked when the list grows past it, for one more page of rows.
-Rows that lead to over 50 layouts in a row give the same error. A wrong comparison still goes unseen if it loses a row only later, at an end that is neither the first nor the last.
+Rows that lead to over 50 layouts in a row give the same error. A wrong comparison still went unseen if it lost a row [only later, at a middle end](list-lost-a-row-at-a-middle-end.md).
 
 ## Test
 `pages.test.js` has the three mistakes.

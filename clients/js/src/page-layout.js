@@ -1,5 +1,6 @@
 /** @import { Want } from "./shared-group.js" */
 /** @import { Member, MemberResult, PageOptions, Value } from "./types.js" */
+import { comparesOwnKey } from "./compared-key.js";
 import { AbreastError, refuseOthers } from "./error.js";
 import { copy, encode } from "./json.js";
 import { canBeSentBack, canCompare, canEndAPage, haveSameTypes } from "./page-keys.js";
@@ -10,7 +11,7 @@ import { strayQuery } from "./stray-query.js";
 
 /**
  * How a list finds rows that are in no page: by so many uncut rows, or else by a query for those
- * that don't compare with all ends.
+ * that don't compare with all ends. With `sortsAfter`, the rows past each end stand in for that query.
  * @typedef {number | "strays" | "none"} Check
  */
 
@@ -50,10 +51,10 @@ const MOST_GROWTH = 50;
  *
  * With `sortsAfter`, every key lies in one page. Unless the query's text shows that, the client finds
  * out by probes. Their ends enclose all keys in the order of ORDER BY, and none by `<` and `>`. The query
- * may still compare the wrong values, so the list also keeps the tail from before its last end, and
- * checks that this end and the first one cut it with no loss.
+ * may still compare the wrong values. If its text shows the right ones, it can only cut in the wrong way,
+ * so the list checks its first and its last end, by the rows from the end before.
  *
- * With those operators, a row whose key doesn't compare with an end is in no page. So such a list also
+ * With those operators, a row whose key doesn't compare with an end is in no page. So any other list also
  * watches its start uncut, and no row shows unless that agrees with the pages up to there. If a node
  * refuses the uncut rows, the list asks for such strays directly. It fails if it can do neither.
  */
@@ -67,6 +68,7 @@ export class PageLayout {
   #check;
   #mayBeTotal;
   #isPlainlyTotal;
+  #comparesOwnKey;
 
   /**
    * @param {Member} member
@@ -104,6 +106,7 @@ export class PageLayout {
     const otherUses = member.query?.replace(TOTAL_USES, "");
     this.#isPlainlyTotal =
       mayBeTotal && otherUses !== undefined && !/\$(after|until)\b/.test(otherUses);
+    this.#comparesOwnKey = this.#isPlainlyTotal && comparesOwnKey(member.query ?? "", by);
     const want = new Map(
       [...ends, null].map((until, i) => [
         `page ${i + 1}`,
@@ -112,9 +115,11 @@ export class PageLayout {
     );
     if (ends.length > 0) {
       want.set("head", this.#memberKey(null, null, size + 1));
-      if (mayBeTotal) want.set("former tail", this.#memberKey(ends.at(-2) ?? null, null, size + 1));
+      for (const [page, limit] of this.#overruns()) {
+        want.set(`from page ${page + 1}`, this.#memberKey(ends[page - 1] ?? null, null, limit));
+      }
       if (typeof check === "number") want.set("uncut", this.#memberKey(null, null, check));
-      const query = check === "strays" && strayQuery(member.query ?? "");
+      const query = check === "strays" && !this.#isPlainlyTotal && strayQuery(member.query ?? "");
       if (query) want.set("strays", this.#memberKey(ends, null, 1, { query }));
       const greatest = [null, ...by.map(() => null)];
       for (const [i, least] of mayBeTotal && !this.#isPlainlyTotal ? LEAST_ENDS.entries() : []) {
@@ -126,6 +131,17 @@ export class PageLayout {
     if (member.query === undefined) want.set("no rows", this.#memberKey(null, null, 0));
     /** @type {Want} */
     this.want = want;
+  }
+
+  /**
+   * The pages that it also watches with no upper end, and by how many rows.
+   * @returns {[number, number][]}
+   */
+  #overruns() {
+    if (this.#comparesOwnKey) return [[this.#ends.length - 1, this.#size + 1]];
+    const isNeeded = this.#mayBeTotal && typeof this.#check !== "number";
+    // A longer page is split.
+    return isNeeded ? this.#ends.map((_, page) => [page, 2 * this.#size + 1]) : [];
   }
 
   /**
@@ -216,15 +232,17 @@ export class PageLayout {
       );
     }
     if (isTotal && this.#ends.length > 0) {
-      this.#requireSameStart(rows.get("head"), pages);
-      this.#requireSameStart(rows.get("former tail"), pages.slice(-2));
+      this.#requireSameStart(rows.get("head"), pages, this.#size + 1);
+      for (const [page, limit] of this.#overruns()) {
+        this.#requireSameStart(rows.get(`from page ${page + 1}`), pages.slice(page), limit);
+      }
     }
     const inTail = pages.at(-1)?.length ?? 0;
     const ahead = inTail - (this.#isOpen ? this.#size : 0);
     let hasMore = overfull >= 0 || ahead > 0;
     let count = known.length - (overfull >= 0 ? 0 : Math.max(0, ahead));
-    if (this.#ends.length > 0 && !isTotal) {
-      const uncut = rows.get("uncut");
+    const uncut = rows.get("uncut");
+    if (this.#ends.length > 0 && (!isTotal || (uncut && !this.#comparesOwnKey))) {
       let strays = rows.get("strays")?.filter((row) => {
         const key = this.#key(row, false);
         return !this.#ends.every((end) => canCompare(key, end));
@@ -233,7 +251,7 @@ export class PageLayout {
         if (count >= this.#check) [count, hasMore] = [this.#check - 1, true];
         const compared = hasMore ? uncut.slice(0, count) : uncut;
         strays = compared.filter(
-          (row, i) => encode(this.#key(row, false)) !== encode(keys[i] ?? []),
+          (row, i) => encode(this.#key(row, isTotal)) !== encode(keys[i] ?? []),
         );
       }
       if (!strays) {
@@ -242,6 +260,7 @@ export class PageLayout {
         );
       }
       if (strays.length > 0) {
+        if (isTotal) refuseComparison();
         refuse("some rows are in no page; compare the whole key by sortsAfter()");
       }
     }
@@ -251,12 +270,15 @@ export class PageLayout {
   /**
    * @param {Item[] | undefined} uncut the first rows from where these pages start
    * @param {Item[][]} pages
+   * @param {number} limit
    */
-  #requireSameStart(uncut, pages) {
+  #requireSameStart(uncut, pages, limit) {
+    const known = pages.slice(0, limit).flat();
+    const isWhole = pages.length <= limit && (pages.at(-1)?.length ?? 0) <= this.#size;
+    const count = isWhole ? limit : Math.min(limit, known.length);
     /** @param {Item[]} rows */
-    const start = (rows) =>
-      encode(rows.slice(0, this.#size + 1).map((row) => this.#key(row, true)));
-    if (uncut && start(uncut) !== start(pages.flat())) refuseComparison();
+    const start = (rows) => encode(rows.slice(0, count).map((row) => this.#key(row, true)));
+    if (uncut && start(uncut) !== start(known)) refuseComparison();
   }
 
   /**
@@ -287,10 +309,9 @@ export class PageLayout {
     const isSame =
       ends.length === this.#ends.length && ends.every((end, i) => end === this.#ends[i]);
     const pinned = pages.flat().length - tail.length + (pins ? size : 0);
-    // Before the first probes, only a query's text can tell. The head is then the uncut rows too.
-    const needsNoCheck = isTotal && (this.#ends.length > 0 || this.#member.query !== undefined);
     const needed = Math.min(pinned, ends.length * 2 * size) + size + 1;
-    const check = needsNoCheck ? size + 1 : this.#checkFor(needed);
+    // The head is then the uncut rows too.
+    const check = this.#comparesOwnKey ? size + 1 : this.#checkFor(needed);
     return isSame && isOpen === this.#isOpen && check === this.#check
       ? this
       : this.#with(ends, isOpen, this.#asked, check);

@@ -1,4 +1,5 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
+import { comparesOwnKey } from "../src/compared-key.js";
 import { connect } from "../src/index.js";
 import { Pages } from "../src/pages.js";
 import { SharedGroup } from "../src/shared-group.js";
@@ -219,6 +220,60 @@ test.for([
   while (socket.sent[0]?.op === "modify");
 
   expect([...new Set(ends)]).toEqual([count ?? "bad_request"]);
+});
+
+test.for(["takes", "refuses"])(
+  "a list notices a row that is lost later at a middle end, if a node %s it uncut",
+  async (answer) => {
+    const ids = Array.from({ length: 12 }, (_, i) => i + 1);
+    const isInPage = (id, after, until) =>
+      isBetween(id, after, until) && Math.floor(id) !== after?.[0];
+    const asked = new Map();
+    const ends = [];
+    const list = client.watchPages(
+      { query: "sortsAfter([day], $after) sortsAfter([id], $until) $limit" },
+      options,
+      ({ rows, hasMore, live }) => live && (hasMore ? list.loadMore() : ends.push(rows.length)),
+      ({ code }) => ends.push(code),
+    );
+    await vi.advanceTimersByTimeAsync(0);
+    while (socket.sent.length > 0) {
+      const { members, set = members } = socket.sent[0];
+      const entries = Object.entries(set ?? {});
+      if (answer === "refuses" && entries.some(([, { params }]) => params.limit.$int === "6")) {
+        await refuse("too_expensive");
+      } else {
+        for (const [name, { params }] of entries) asked.set(name, params);
+        await serve(ids, isInPage);
+      }
+    }
+    expect(new Set(ends.splice(0))).toEqual(new Set([12]));
+
+    ids.splice(6, 0, 6.5);
+    const members = [...names].map((name) => {
+      const { after, until, limit } = asked.get(name);
+      const found = ids.filter((id) => isInPage(id, after, until)).slice(0, Number(limit.$int));
+      return [name, { columns: ["id"], rows: found.map((id) => [id]) }];
+    });
+    const push = { op: "delta", id: group, base: revision, revision: ++revision, time: 1 };
+    socket.receive({ ...push, members: Object.fromEntries(members) });
+
+    expect(ends).toEqual(["bad_request"]);
+  },
+);
+
+test.for([
+  ["[p.name, p.id]", "RETURN p.id AS id, p.name AS name", true],
+  ["[name, id]", "RETURN DISTINCT name, id, size(x) AS n", true],
+  ["[p.name]", "RETURN p.id AS id, p.name AS name", false],
+  ["[p.name, p.id]", "RETURN p.id AS id, toLower(p.name) AS name", false],
+  ["[p.name, p.id]", "WITH p.boss AS p RETURN p.id AS id, p.name AS name", false],
+  ["[p.name + 'a', p.id]", "RETURN p.id AS id, p.name + 'b' AS name", false],
+])("the text shows that %s is the key of %s: %s", ([key, rest, isShown]) => {
+  const text = `MATCH (p) WHERE ($after IS NULL OR sortsAfter(${key}, $after))
+    AND ($until IS NULL OR NOT sortsAfter(${key}, $until)) ${rest} ORDER BY name, id LIMIT $limit`;
+
+  expect(comparesOwnKey(text, ["name", "id"])).toBe(isShown);
 });
 
 test("a list whose query puts every row before each end gives an error", async () => {

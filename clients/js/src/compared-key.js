@@ -1,0 +1,37 @@
+/** Comments and quoted text could hide a clause, or look like one. */
+const UNREADABLE = /\/\/|\/\*|`/;
+const QUOTED = /'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"/g;
+
+const COMPARISON =
+  /sortsAfter\(\s*(?:\[([^\]$]*)\]\s*,\s*\$(?:after|until)|\$(?:after|until)\s*,\s*\[([^\]$]*)\])\s*\)/gi;
+const COLUMNS = /\bRETURN\s+(?:DISTINCT\s+)?(.*?)\s+ORDER\s+BY\b/is;
+
+/** After these, a name can stand for another value. */
+const RENAMING = /\b(?:UNION|UNWIND|CALL|RETURN)\b|\bAS\b/i;
+
+/**
+ * Whether a query's text shows that `sortsAfter` compares each end with just the columns that `by`
+ * names. It is false for whatever it can't read.
+ * @param {string} query
+ * @param {readonly string[]} by
+ */
+export function comparesOwnKey(query, by) {
+  const text = query.replace(QUOTED, "''");
+  const comparisons = [...text.matchAll(COMPARISON)];
+  const rest = text.slice(comparisons[0]?.index ?? text.length);
+  const returned = COLUMNS.exec(rest);
+  const uses = text.replace(/\$(after|until)\s+IS\s+NULL/gi, "").match(/\$(after|until)\b/g);
+  if (!returned || uses?.length !== comparisons.length || UNREADABLE.test(text)) return false;
+  if (RENAMING.test(rest.slice(0, returned.index)) || /\bUNION\b/i.test(text)) return false;
+  const columns = new Map(
+    (returned[1] ?? "").split(",").map((column) => {
+      const [value = "", name = value] = column.trim().split(/\s+AS\s+/i);
+      return [name, value];
+    }),
+  );
+  const key = by.map((name) => columns.get(name));
+  return comparisons.every(([, rising, falling]) => {
+    const values = (rising ?? falling ?? "").split(",").map((value) => value.trim());
+    return values.length === key.length && values.every((v, i) => v === key[i] && !v.includes("'"));
+  });
+}
