@@ -1,31 +1,14 @@
 package dev.abreast.bench.net;
 
 import dev.abreast.bench.measure.Clock;
-import dev.abreast.model.Limits;
 import dev.abreast.protocol.NodeDirectory;
 import dev.abreast.protocol.Protocol;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelPipeline;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
-import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
-import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.util.Map;
@@ -34,15 +17,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 
 /** Opens sockets to a target's nodes, and owns the threads that read them. */
 public final class Dialer implements AutoCloseable {
-  private static final int SILENCE_MILLIS = (int) Protocol.SILENCE_MILLIS;
-
-  private static final int SLOW_SILENCE_MILLIS = 10_000;
-  private static final int SLOW_BUFFER_BYTES = 4096;
-  private static final int HANDSHAKE_BYTES = 1 << 16;
+  /** The key only guards against caches that know no WebSocket, so one serves every socket. */
+  private static final String UPGRADE_HEADERS =
+      """
+      Connection: upgrade\r
+      Upgrade: websocket\r
+      Sec-WebSocket-Version: 13\r
+      Sec-WebSocket-Key: YWJyZWFzdCBiZW5jaCAxMw==\r
+      \r
+      """;
 
   private final Target target;
   private final boolean followsHints;
@@ -51,7 +39,7 @@ public final class Dialer implements AutoCloseable {
   private final Map<URI, AtomicLong> progressNanos = new ConcurrentHashMap<>();
 
   private final AtomicInteger sockets = new AtomicInteger();
-  private final EventLoopGroup loops;
+  private final IoEventLoopGroup loops;
   private final SslContext tls;
 
   public Dialer(Target target, int threads) throws SSLException {
@@ -68,7 +56,7 @@ public final class Dialer implements AutoCloseable {
             threads, new DefaultThreadFactory("socket", true), EpollIoHandler.newFactory());
   }
 
-  public EventLoop nextLoop() {
+  public IoEventLoop nextLoop() {
     return loops.next();
   }
 
@@ -99,65 +87,21 @@ public final class Dialer implements AutoCloseable {
    *
    * @param narrow whether the socket gets small buffers, so that slow reading soon blocks the node
    */
-  public Socket dial(EventLoop loop, URI url, boolean narrow, Socket.Listener listener) {
+  public Socket dial(IoEventLoop loop, URI url, boolean narrow, Socket.Listener listener) {
     int port = url.getPort() >= 0 ? url.getPort() : Target.isSecure(url) ? 443 : 80;
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(loop)
-            .channel(EpollSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, SILENCE_MILLIS)
-            // No TIME_WAIT: the last run's sockets would use up the next one's ephemeral ports.
-            .option(ChannelOption.SO_LINGER, 0)
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    int silence = narrow ? SLOW_SILENCE_MILLIS : SILENCE_MILLIS;
-                    ChannelPipeline pipeline = channel.pipeline();
-                    pipeline.addLast(new ReadTimeoutHandler(silence, TimeUnit.MILLISECONDS));
-                    if (Target.isSecure(url)) {
-                      pipeline.addLast(tls.newHandler(channel.alloc(), url.getHost(), port));
-                    }
-                    pipeline.addLast(
-                        new HttpClientCodec(),
-                        new HttpObjectAggregator(HANDSHAKE_BYTES),
-                        new WebSocketClientProtocolHandler(webSocket(url)),
-                        new WebSocketFrameAggregator(Limits.PUSH_BYTES),
-                        new Socket.Reader(listener));
-                  }
-                });
-    if (narrow) {
-      bootstrap
-          .option(ChannelOption.SO_RCVBUF, SLOW_BUFFER_BYTES)
-          .option(
-              ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(SLOW_BUFFER_BYTES));
-    }
-    ChannelFuture connecting = bootstrap.connect(url.getHost(), port);
-    var _ =
-        connecting.addListener(done -> {
-          if (!done.isSuccess()) {
-            listener.onClose(String.valueOf(done.cause().getMessage()), false, Clock.nanos());
-          }
-        });
+    SSLEngine engine =
+        Target.isSecure(url) ? tls.newEngine(ByteBufAllocator.DEFAULT, url.getHost(), port) : null;
     sockets.incrementAndGet();
-    var _ = connecting.channel().closeFuture().addListener(_ -> sockets.decrementAndGet());
-    return new Socket(connecting.channel());
+    var socket = new Socket(loop, engine, upgrade(url), narrow, listener, sockets::decrementAndGet);
+    socket.connect(url.getHost(), port);
+    return socket;
   }
 
-  private WebSocketClientProtocolConfig webSocket(URI url) {
-    HttpHeaders headers = new DefaultHttpHeaders();
-    if (target.token() != null) {
-      headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + target.token());
-    }
-    String scheme = Target.isSecure(url) ? "wss://" : "ws://";
-    String path = Protocol.WEBSOCKET_PATH + "?" + Protocol.OFFERS;
-    return WebSocketClientProtocolConfig.newBuilder()
-        .webSocketUri(scheme + url.getRawAuthority() + path)
-        .customHeaders(headers)
-        .generateOriginHeader(false)
-        .maxFramePayloadLength(Limits.PUSH_BYTES)
-        .withUTF8Validator(false)
-        .build();
+  private String upgrade(URI url) {
+    return ("GET " + Protocol.WEBSOCKET_PATH + "?" + Protocol.OFFERS + " HTTP/1.1\r\n")
+        + ("Host: " + url.getRawAuthority() + "\r\n")
+        + (target.token() == null ? "" : "Authorization: Bearer " + target.token() + "\r\n")
+        + UPGRADE_HEADERS;
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.abreast.bench.net;
 
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -19,10 +19,10 @@ public record LinkOwner(
     EventExecutor thread,
     Executor inbox,
     Executor urgentInbox,
-    Supplier<EventLoop> loops) {
+    Supplier<IoEventLoop> loops) {
   /** An owner whose links are owned by the thread that reads their sockets. */
   public static LinkOwner onSocketThread(Dialer dialer) {
-    EventLoop loop = dialer.nextLoop();
+    IoEventLoop loop = dialer.nextLoop();
     return new LinkOwner(dialer, loop, Runnable::run, Runnable::run, () -> loop);
   }
 

@@ -1,6 +1,7 @@
 package dev.abreast.bench.net;
 
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -41,7 +42,7 @@ public record Target(List<URI> urls, @Nullable String token, @Nullable Path trus
 
   /** BoringSSL, where it is on the class path. Each console then makes a whole handshake. */
   SslContext socketTls() throws SSLException {
-    SslContext tls = trusting().build();
+    SslContext tls = trusting().option(OpenSslContextOption.USE_TASKS, false).build();
     if (tls.sessionContext() instanceof OpenSslSessionContext sessions) {
       sessions.setSessionCacheEnabled(false);
     }
