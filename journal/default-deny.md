@@ -33,7 +33,7 @@ Testing an element when it is first touched would have been wrong, since earlier
 | How is an older policy told from a new one? | It has no `writable`. A new one stores `"writable": "visible"` and not a copy of the condition, or an edit to a listing's `visible` would leave the old condition in force for writes |
 | Which form does `define` store? | It offers the new form, and the old only if the log refuses that and the node is at the level of an older release. Without the second test, a new cluster that rose between the two attempts would get a policy that checks nothing |
 
-Later fixes narrowed three of these choices: [what may vouch for itself](bugs/write-vouched-for-itself.md), [the ends of deleted edges](bugs/two-writes-handed-a-vertex-over.md) and [the form that `define` stores](bugs/new-cluster-stored-an-unchecked-policy.md).
+Later fixes narrowed two of these choices: [what may vouch for itself](bugs/write-vouched-for-itself.md) and [the ends of deleted edges](bugs/two-writes-handed-a-vertex-over.md).
 
 ## The tests
 

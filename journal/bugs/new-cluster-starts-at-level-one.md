@@ -11,7 +11,7 @@ The leader counts a silent voter as able to follow only the level in the log, wh
 
 ## Fix
 While the graph is empty and at level 1, the leader counts a silent voter by what that voter said while the leader was being admitted. A leader that
-was itself restarted and admitted without hearing that voter still waits for it.
+was itself restarted and admitted without hearing that voter waited for it, [until a later fix](new-cluster-stored-an-unchecked-policy.md).
 
 ## Test
 `StampRulesTest.aNewClusterIsAtTheNewestLevelThoughAVoterStopsBeforeTheFirstElection`.

@@ -124,11 +124,21 @@ final class StampRules {
     }
   }
 
-  /** All voters of a new cluster have just answered each other, though one may have died since. */
   private CompletableFuture<Optional<Capabilities>> ask(Address voter) {
     Graph now = graph.get();
-    boolean isNew = now.revision() == 0 && now.level() == FeatureLevel.ONE;
-    return raft.ask(voter).thenApply(said -> isNew ? said.or(() -> raft.saidAtStart(voter)) : said);
+    return raft.ask(voter).thenApply(said -> said.or(() -> ofSilent(raft.saidAtStart(voter), now)));
+  }
+
+  /**
+   * All voters of a new cluster have just answered each other, though one may have died since. One
+   * that this voter has not heard since its own restart counts as of this release. It holds no
+   * data, and an older level would store policies that check no writes.
+   */
+  static Optional<Capabilities> ofSilent(Optional<Capabilities> saidAtStart, Graph graph) {
+    boolean isNew = graph.revision() == 0 && graph.level() == FeatureLevel.ONE;
+    var assumed =
+        new Capabilities(FeatureLevel.NEWEST.number(), graph.limitBytes(), graph.heapBytes());
+    return isNew ? Optional.of(saidAtStart.orElse(assumed)) : Optional.empty();
   }
 
   private void decide(List<Optional<Capabilities>> answers) {

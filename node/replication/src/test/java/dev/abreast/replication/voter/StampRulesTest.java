@@ -11,6 +11,7 @@ import dev.abreast.replication.raft.Capabilities;
 import dev.abreast.replication.storage.DataFolder;
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class StampRulesTest extends VotersTestBase {
@@ -36,6 +37,19 @@ class StampRulesTest extends VotersTestBase {
     assertThat(voters.commit(1, 1)).isEqualTo(1);
 
     assertThat(voters.leader().graph.level()).isEqualTo(FeatureLevel.NEWEST);
+  }
+
+  @Test
+  void aVoterThatWasNeverHeardHoldsDownOnlyAClusterThatIsNotNew() {
+    try (Graph young = new Graph(GraphOptions.DEFAULT, FeatureLevel.ONE);
+        Graph older = new Graph(GraphOptions.DEFAULT, FeatureLevel.OLDEST_SERVED)) {
+      var heard = Optional.of(new Capabilities(older.level().number(), 1 << 30, 1 << 30));
+
+      assertThat(StampRules.ofSilent(Optional.empty(), young).map(Capabilities::level))
+          .contains(FeatureLevel.NEWEST.number());
+      assertThat(StampRules.ofSilent(heard, young)).isEqualTo(heard);
+      assertThat(StampRules.ofSilent(Optional.empty(), older)).isEmpty();
+    }
   }
 
   @Test
