@@ -389,6 +389,12 @@ class ListedPathsTest {
         watched.catchUp();
       }
       assertThat(watched.catchUp().rows()).containsExactly(List.of(2L));
+
+      roads.commit(road(-3, -2, 1L));
+      for (int id = 2; id <= far; id++) {
+        roads.commit(road(-2, id, 1L));
+      }
+      assertThat(watched.catchUp().rows()).isEqualTo(rows);
     }
   }
 
