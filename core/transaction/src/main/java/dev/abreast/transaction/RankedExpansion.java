@@ -41,11 +41,25 @@ final class RankedExpansion implements Pattern.Step {
 
   @Override
   public void take(Matcher matcher) {
-    Reader reader = matcher.reader;
-    List<Edge> edges = new ArrayList<>(USUAL_EDGES);
-    LongArrayList ranks = new LongArrayList(USUAL_EDGES);
     var summaries = new Ranking.Summary[columns.length];
     Arrays.setAll(summaries, _ -> new Ranking.Summary());
+    List<Edge> edges = new ArrayList<>(USUAL_EDGES);
+    LongArrayList ranks = new LongArrayList(USUAL_EDGES);
+    // A shared value alone may show that a scan would be in vain, as a duration in a sum does.
+    boolean mayFail = mayFail(matcher, summaries);
+    if (!mayFail) {
+      scan(matcher, summaries, edges, ranks);
+    }
+    if (mayFail || mayFail(matcher, summaries)) {
+      whole.take(matcher);
+    } else {
+      crossInOrder(matcher, edges, ranks.elements());
+    }
+  }
+
+  private void scan(
+      Matcher matcher, Ranking.Summary[] summaries, List<Edge> edges, LongArrayList ranks) {
+    Reader reader = matcher.reader;
     reader.scanEdges(
         (Vertex) requireNonNull(matcher.row.get(nearSlot)),
         type,
@@ -61,11 +75,6 @@ final class RankedExpansion implements Pattern.Step {
           }
           edges.add(edge);
         });
-    if (mayFail(matcher, summaries)) {
-      whole.take(matcher);
-    } else {
-      crossInOrder(matcher, edges, ranks.elements());
-    }
   }
 
   private boolean mayFail(Matcher matcher, Ranking.Summary[] summaries) {
