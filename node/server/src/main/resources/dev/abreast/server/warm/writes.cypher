@@ -24,6 +24,8 @@ cypher MATCH (u:User {id: $user}) MERGE (n:Note {id: $item}) ON CREATE SET n.at 
 
 cypher MATCH (n:Note {id: $item}) DETACH DELETE n
 
+cypher MATCH (:Team {id: $team})-[r:NEAR]->(t:Team) WHERE t.open AND r.cost * 2 > $size WITH r ORDER BY r.cost LIMIT 1 SET r.seen = $now
+
 none MATCH (:User {id: $user})<-[:BY]-(n:Note) WITH count(n) AS notes WHERE notes > 3 RETURN notes
 cypher MATCH (k:Kind {id: $size % 6}), (b:Box {id: $box})-[:AT]->(t:Team) WHERE t.open AND NOT EXISTS { (b)<-[:ABOUT]-() } CREATE (b)<-[:ABOUT]-(:Memo {name: b.name + $name, tags: $kinds}) SET k.total = coalesce(k.total, 0.5) + b.x
 
