@@ -21,8 +21,9 @@ final class FlatRegion {
   // The longs of a test. The last has the next test if it holds, above the next if it doesn't.
   private static final int LOW = 0;
   private static final int HIGH = 1;
-  private static final int NEXT = 2;
-  private static final int STRIDE = 3;
+  private static final int NAMES = 2;
+  private static final int NEXT = 3;
+  private static final int STRIDE = 4;
 
   static final FlatRegion EVERYWHERE = new FlatRegion(new Builder(), INSIDE);
 
@@ -42,20 +43,27 @@ final class FlatRegion {
     return first == INSIDE || first >= MOST_TESTS ? EVERYWHERE : new FlatRegion(builder, first);
   }
 
-  /** Whether an event's element may be here, before or after. */
-  boolean mayHold(Event event) {
-    return holds(event.after()) || holds(event.before());
+  /**
+   * Whether an event's element may be here, before or after.
+   *
+   * @param lackedNames {@link Event#lackedNames}, or 0
+   */
+  boolean mayHold(Event event, long lackedNames) {
+    return holds(event.after(), lackedNames) || holds(event.before(), lackedNames);
   }
 
-  private boolean holds(Event.@Nullable Side element) {
+  private boolean holds(Event.@Nullable Side element, long lackedNames) {
     if (element == null) {
       return false;
     }
     int test = first;
     while (test >= 0) {
-      long value = element.measure(measures[test]);
       int at = test * STRIDE;
-      boolean holds = tests[at + LOW] <= value && value <= tests[at + HIGH];
+      boolean holds = (tests[at + NAMES] & lackedNames) == 0;
+      if (holds) {
+        long value = element.measure(measures[test]);
+        holds = tests[at + LOW] <= value && value <= tests[at + HIGH];
+      }
       test = (int) (tests[at + NEXT] >> (holds ? Integer.SIZE : 0));
     }
     return test == INSIDE;
@@ -92,19 +100,20 @@ final class FlatRegion {
     }
 
     private int addSpan(Region.Span span, int inside, int outside) {
-      return addTest(span.measure(), span.low(), span.high(), inside, outside);
+      return addTest(span.measure(), span.low(), span.high(), span.neededNames(), inside, outside);
     }
 
     private int addOdd(Region.Span span, int odd, int otherwise) {
       return span.measure().axis().hasOddValues()
-          ? addTest(span.measure(), Axis.ODD, Axis.ODD, odd, otherwise)
+          ? addTest(span.measure(), Axis.ODD, Axis.ODD, 0, odd, otherwise)
           : otherwise;
     }
 
-    private int addTest(Measure measure, long low, long high, int inside, int outside) {
+    private int addTest(Measure measure, long low, long high, long names, int inside, int outside) {
       measures.add(measure.shared());
       tests.add(low);
       tests.add(high);
+      tests.add(names);
       tests.add(((long) inside << Integer.SIZE) | Integer.toUnsignedLong(outside));
       return measures.size() - 1;
     }

@@ -69,7 +69,7 @@ public final class Sieve {
   /** Whether an event gets through, for a watch that the index didn't hold in time. */
   public boolean passes(Event event) {
     return !test.isWorthAsking(event.mask(), Integer.MAX_VALUE)
-        || (flatRegion().mayHold(event) && test.passes(event, this));
+        || (flatRegion().mayHold(event, 0) && test.passes(event, this));
   }
 
   FlatRegion flatRegion() {

@@ -8,8 +8,8 @@
  *
  * <ol>
  *   <li>The key and the mask find the watches on that vertex, edge list, label or value.
- *   <li>Where a key has many, a grid of their {@linkplain dev.abreast.view.watch.Region regions}
- *       finds those that the old or the new values lie in.
+ *   <li>Where a key has many, boxes around their {@linkplain dev.abreast.view.watch.Region regions}
+ *       find those that the old or the new values lie in.
  *   <li>Each sieve that is left runs its step's own conditions on the element before and after the
  *       change. Views with equal sieves share that run.
  * </ol>

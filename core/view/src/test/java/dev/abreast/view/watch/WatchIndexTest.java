@@ -15,9 +15,11 @@ import dev.abreast.model.TextRanks;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -93,6 +95,88 @@ class WatchIndexTest {
     }
     assertThat(router.probe.candidates / 500).isLessThan(boxes.size() / 20);
     assertThat(index.sieves.size()).isEqualTo(boxes.size());
+  }
+
+  /** A few properties are in many filters and get grids, and each of the others is in few. */
+  @Test
+  void aWriteReachesJustTheFiltersThatItsVertexPassedOrPasses() {
+    var random = new Random(2);
+    var index = new WatchIndex();
+    var router = new Router(index.interest, 0);
+    List<Filter> filters = new ArrayList<>();
+    try (Graph graph = new Graph()) {
+      Map<String, Object> old = Map.of();
+      for (int round = 0; round < 600; round++) {
+        for (int i = 0; i < 16 && round < 150; i++) {
+          Region region = filter(random, 2);
+          int view = 16 * round + i + 1;
+          int sieve =
+              index.sieves.hold(
+                  new Sieve(PASSES_ALL, new Object[] {view}, new Object[0], 0, region));
+          index.add(Keys.label(LABEL), -1, sieve, view);
+          filters.add(new Filter(view, sieve, region));
+        }
+        for (int i = 0; i < 4; i++) {
+          Filter gone = filters.remove(random.nextInt(filters.size()));
+          index.remove(Keys.label(LABEL), -1, gone.sieve, gone.view);
+          index.sieves.release(gone.sieve);
+        }
+
+        Map<String, Object> values = new HashMap<>();
+        old.keySet().forEach(name -> values.put(name, null));
+        values.put("round", (long) round);
+        for (int i = 0; i < 4; i++) {
+          values.put(someProperty(random), random.nextLong(10));
+        }
+        graph.apply(0, Commit.of(new Change.Put(new VertexId("P", 1), Update.setting(values))));
+        Set<Integer> reached = new HashSet<>();
+        Routing.route(
+            router, index, round, graph.pinNewest(), false, (view, _) -> reached.add(view));
+        Map<String, Object> before = old;
+        assertThat(reached)
+            .isEqualTo(
+                filters.stream()
+                    .filter(each -> holds(each.region, before) || holds(each.region, values))
+                    .map(Filter::view)
+                    .collect(Collectors.toSet()));
+        old = new HashMap<>(values);
+        old.values().removeIf(Objects::isNull);
+      }
+    }
+    assertThat(index.sieves.size()).isZero();
+  }
+
+  private record Filter(int view, int sieve, Region region) {}
+
+  private static String someProperty(Random random) {
+    return "p" + random.nextInt(1 << random.nextInt(7));
+  }
+
+  private static Region filter(Random random, int depth) {
+    if (depth == 0 || random.nextInt(3) == 0) {
+      var load = new Load(Load.Kind.VERTEX_PROPERTY, Name.of(someProperty(random)));
+      long low = random.nextLong(10);
+      return new Region.Span(
+          new Measure(load, Axis.RANK),
+          Ranks.of(low),
+          Ranks.of(low + random.nextInt(6)),
+          Region.Width.BETWEEN_BOUNDS,
+          0);
+    }
+    List<Region> parts = List.of(filter(random, depth - 1), filter(random, depth - 1));
+    return random.nextInt(3) == 0 ? Region.any(parts) : Region.all(parts);
+  }
+
+  private static boolean holds(Region region, Map<String, Object> values) {
+    return switch (region) {
+      case Region.Span span -> {
+        long rank = Ranks.of(values.get(span.measure().load().name().text()));
+        yield span.low() <= rank && rank <= span.high();
+      }
+      case Region.All(var parts) -> parts.stream().allMatch(part -> holds(part, values));
+      case Region.Any(var parts) -> parts.stream().anyMatch(part -> holds(part, values));
+      case Region.Area _ -> throw new AssertionError("no filter has an area");
+    };
   }
 
   @Test
