@@ -76,6 +76,7 @@ public final class LiveEngine {
   /** The same, on a host that can tell how hard it works. */
   public void onTimer(Room.Effort effort) {
     services.room.tick(effort);
+    context.areCoresCrowded = effort.isCrowded() && context.host.workerThreads() > 1;
     coordinator.onRevision();
     coordinator.tick();
     lanes.forEach(Lane::tick);

@@ -120,6 +120,7 @@ final class RandomScheduleTest {
     } else if (roll < 150) {
       clients.act(node.revision());
     } else if (roll < 175) {
+      node.areCoresCrowded = roll % 2 == 0;
       node.tick();
     } else if (roll < 185) {
       node.commitIfAsked();

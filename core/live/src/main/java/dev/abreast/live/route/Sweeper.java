@@ -31,7 +31,8 @@ final class Sweeper {
   private static final int WORK_TO_SIFT = 4;
 
   /**
-   * Another thread is called for each part in this many of the coordinator's budget for a batch.
+   * Another thread is called for each part in this many of the coordinator's budget for a batch, or
+   * for each whole one while cores are crowded.
    */
   private static final int HELPERS_A_BUDGET = 4;
 
@@ -155,7 +156,8 @@ final class Sweeper {
     }
 
     void start() {
-      double worth = batch.size() * workAChange * HELPERS_A_BUDGET / (pacing.batchWork() + 1);
+      int helpersABudget = context.areCoresCrowded ? 1 : HELPERS_A_BUDGET;
+      double worth = batch.size() * workAChange * helpersABudget / (pacing.batchWork() + 1);
       int most = Math.min(byStretch.size(), context.host.workerThreads()) - 1;
       for (int helpers = (int) Math.min(most, worth); helpers > 0; helpers--) {
         context.host.routers().execute(this);

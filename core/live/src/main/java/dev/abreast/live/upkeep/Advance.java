@@ -253,6 +253,10 @@ final class Advance extends Latecomer {
         : List.of();
   }
 
+  boolean hasFewerRowsThan(long rows) {
+    return version != null && version.result.rowCount() < rows;
+  }
+
   /** Makes the bytes that consoles will most likely need, to spare their socket threads. */
   void encodeAhead() {
     if (version != null && failure == null && hasConsoles) {

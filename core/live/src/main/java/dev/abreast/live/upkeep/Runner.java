@@ -20,6 +20,7 @@ import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -195,7 +196,10 @@ final class Runner implements Watches {
         least = user;
       }
     }
-    standIn = least;
+    // Storing a reference, even the same one, makes the collector visit this object.
+    if (!Objects.equals(standIn, least)) {
+      standIn = least;
+    }
   }
 
   /**
