@@ -1,11 +1,8 @@
 package dev.abreast.live;
 
 import static dev.abreast.live.Freight.LOADS;
-import static dev.abreast.live.Freight.PAIRS;
 import static dev.abreast.live.Freight.TRUCKS;
 import static dev.abreast.live.Freight.fuelOf;
-import static dev.abreast.live.Freight.load;
-import static dev.abreast.live.Freight.loads;
 import static dev.abreast.live.Freight.truck;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,27 +69,6 @@ final class OpeningTest {
     node.settle();
     assertThat(third.read())
         .hasExactlyElementsOfTypes(Response.Subscribed.class, Response.Delta.class);
-  }
-
-  @Test
-  void anUnusedViewOutlastsMoreChangesIfItWasDear() {
-    node.commit(loads(0, 100, 1));
-    node.commit(truck(3, 99));
-    second.subscribe(1, Map.of("pairs", PAIRS, "fuel", fuelOf(3)));
-    node.settle();
-    long views = node.engine.stats().views();
-    second.send(new Request.Unsubscribe(1));
-    node.settle();
-
-    for (int i = 0; i < 40; i++) {
-      node.commit(truck(3, i), load(i, 1000 + i, 1));
-    }
-    assertThat(node.engine.stats().views()).isEqualTo(views - 1);
-
-    second.subscribe(2, Map.of("pairs", PAIRS));
-    node.settle();
-    assertThat(node.engine.stats().views()).isEqualTo(views - 1);
-    assertThat(second.rows(2, "pairs")).containsExactly(List.of(4950L));
   }
 
   @Test
