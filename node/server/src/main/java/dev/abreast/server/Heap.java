@@ -26,6 +26,10 @@ final class Heap {
   private final @Nullable HeapPages pages = isSet("UseZGC") ? new HeapPages() : null;
   private final BooleanSupplier hasIdleMemory;
   private long softLimitBytes;
+
+  /** The size to which idle memory has let the heap grow. */
+  private long idleBytes;
+
   private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
   private long measuredNanos = System.nanoTime();
 
@@ -57,15 +61,17 @@ final class Heap {
       // Room for a commit that advances most views at once, or for a failed node's consoles.
       long burstBytes = viewBytes / 2 * 3;
       boolean hasViews = viewBytes >= STEP_BYTES;
-      long ample = size.ample(viewBytes);
+      long forGraph = size.readyFor(graphBytes);
+      long ample = Math.max(size.ample(viewBytes), forGraph);
+      long useful = Math.min(limitBytes, hasViews ? ample + burstBytes : forGraph);
       long ready = hasViews ? wanted + burstBytes : 0;
-      long spare = Math.max(size.readyFor(graphBytes), hasViews ? ample + burstBytes : 0);
-      if (spare > Math.max(ready, pages.preparedBytes()) && hasIdleMemory.getAsBoolean()) {
-        ready = spare;
+      if (useful > Math.max(ready, idleBytes) && hasIdleMemory.getAsBoolean()) {
+        // Only a step ahead of the pages, since other nodes may be taking the same memory.
+        idleBytes = Math.min(useful, pages.preparedBytes() + STEP_BYTES);
       }
-      pages.prepareToward(Math.min(limitBytes, ready), !hasViews);
+      pages.prepareToward(Math.min(limitBytes, Math.max(ready, idleBytes)), !hasViews);
       // Garbage may fill what the node holds anyway, but nobody waits for more to be had.
-      wanted = Math.clamp(pages.preparedBytes() - burstBytes, wanted, ample);
+      wanted = Math.clamp(Math.min(idleBytes, pages.preparedBytes()) - burstBytes, wanted, ample);
     }
     if (Math.abs(wanted - softLimitBytes) >= STEP_BYTES) {
       softLimitBytes = wanted;
