@@ -58,7 +58,7 @@ final class WarmUpClients implements AutoCloseable {
 
   private static WebSocketClientProtocolConfig handshake(String token) {
     return WebSocketClientProtocolConfig.newBuilder()
-        .webSocketUri("ws://localhost" + Protocol.WEBSOCKET_PATH + "?" + Protocol.OFFERS)
+        .webSocketUri("ws://localhost" + Protocol.WEBSOCKET_PATH)
         .customHeaders(
             new DefaultHttpHeaders().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token))
         .generateOriginHeader(false)
@@ -67,8 +67,8 @@ final class WarmUpClients implements AutoCloseable {
         .build();
   }
 
-  /** Connects a client, which sends these requests once it is greeted. */
-  Channel connect(String token, String... requests) {
+  /** Connects a client, which sends one request once it is greeted. */
+  Channel connect(String token, String request) {
     return new Bootstrap()
         .group(loop)
         .channel(EpollSocketChannel.class)
@@ -87,7 +87,7 @@ final class WarmUpClients implements AutoCloseable {
                         new HttpClientCodec(),
                         new HttpObjectAggregator(HANDSHAKE_BYTES),
                         new WebSocketClientProtocolHandler(handshake(token)),
-                        new Reader(List.of(requests)));
+                        new Reader(request));
               }
             })
         .connect(node)
@@ -115,10 +115,10 @@ final class WarmUpClients implements AutoCloseable {
   }
 
   private final class Reader extends SimpleChannelInboundHandler<TextWebSocketFrame> {
-    private final List<String> requests;
+    private final String request;
 
-    Reader(List<String> requests) {
-      this.requests = requests;
+    Reader(String request) {
+      this.request = request;
     }
 
     @Override
@@ -126,7 +126,7 @@ final class WarmUpClients implements AutoCloseable {
       int length = Math.min(HEAD_BYTES, frame.content().readableBytes());
       String head = frame.content().toString(frame.content().readerIndex(), length, UTF_8);
       switch (head.substring("{\"op\":\"".length(), head.indexOf('"', "{\"op\":\"".length()))) {
-        case "hello" -> send(context.channel(), requests);
+        case "hello" -> send(context.channel(), List.of(request));
         case "snapshot", "result", "committed" -> answers.release();
         case "error" -> {
           problem = head.contains("guard_failed") ? problem : frame.text();
