@@ -72,6 +72,8 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | [Serving from level 10](serving-from-level-ten.md) | no voter is admitted without the status of those that admit it | `AdmissionTest`, for rounds, barriers and stop tokens |
 | | every client's commit passes a feed's route | `OldLevelTest` |
 | `VoterFolderCheck` | a leader's summary counts only voters that run and are ready | `FormerVoterTest`. It keeps one address on disk |
+| [Idle memory for the heap](idle-memory.md) | memory that is unused now can be spared, and the graph's limit leaves room for the whole heap | `HeapTest`, with and without idle memory. It stays within the heap's limit |
+| [A rarer `alive`](socket-budget.md#a-rarer-alive) | only a client that has offered to wait gets it, and none just after a request | `IdleTimersTest`, `SessionTest` and a protocol case. It keeps 8 bytes for each connection |
 
 ## The archive
 
