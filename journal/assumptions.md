@@ -12,6 +12,10 @@ The rest follow from the tree that is planned, which no later pass changes.
 | --- | --- | --- |
 | Sieve | a change matters only if it alters a test of the lookup, or what later steps read | `Sifter`, which is made from the finished step |
 | | an element's source stays the same | a key for each value of a vertex. For edges, `soughtSlots` (new) |
+| Row view | a unit changes only if something that it read does | noting reads as they happen, in `RowFrame`. One that the plan did not foresee watches all aspects |
+| | it meets every error that the query has | evaluating all clauses for all rows, and stopping an `EXISTS` early only if `Facts` says that it can't fail |
+| | its plan knows where each label can be | `RowPlanning.isRightFor`, before each advance |
+| A row view's sieves | a unit that stays the same reads nothing new | `UnitSieve` compares the reads too. `VertexSieve` covers only the reads that were compiled as its own uses |
 | Region | the lookup itself rejects what lies outside | taking it only from the finished step's tests and screen |
 | Region of `sortsAfter` | ranks follow `ORDER BY` across all types, and an index holds the vertices that lack the property | the random queries of `TermQueries`, against the oracle |
 | Search by several words | the lookup itself tests for all of them | `isTestedByLookup`, once the step has its tests |

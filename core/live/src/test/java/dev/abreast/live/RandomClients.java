@@ -21,6 +21,9 @@ import java.util.stream.Stream;
 final class RandomClients {
   static final long FIRST_SEED_WITH_PATHS = 10_000;
 
+  /** Seeds below 0 mostly have queries that start from ids, which may be row views. */
+  private static final int QUERIES_FROM_IDS = 48;
+
   private static final int CONSOLES = 6;
 
   private static final class Client {
@@ -48,6 +51,9 @@ final class RandomClients {
     Stream.generate(generator::nextOfPanels).limit(queries.size()).forEach(queries::add);
     if (seed >= FIRST_SEED_WITH_PATHS) {
       Stream.generate(generator::nextOfPaths).limit(queries.size()).forEach(queries::add);
+    }
+    if (seed < 0) {
+      Stream.generate(generator::nextFromIds).limit(QUERIES_FROM_IDS).forEach(queries::add);
     }
     String withPart =
         "MATCH (a)-[r]->() WITH a, count(r) AS n WHERE n > $least RETURN a.id AS id, n";

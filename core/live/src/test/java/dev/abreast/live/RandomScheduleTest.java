@@ -34,6 +34,10 @@ final class RandomScheduleTest {
     return LongStream.range(0, 16).map(n -> RandomClients.FIRST_SEED_WITH_PATHS + n);
   }
 
+  static LongStream seedsWithRowViews() {
+    return Seeds.of(40).map(seed -> ~seed);
+  }
+
   static LiveOptions tinyBudgets(Random random) {
     var pacing =
         new LiveOptions.Pacing(
@@ -63,6 +67,12 @@ final class RandomScheduleTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seedsWithPaths")
   void soTheyDoWithSearchesForPaths(long seed) {
+    run(seed, seed % 2 == 0);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seedsWithRowViews")
+  void soTheyDoWithRowViews(long seed) {
     run(seed, seed % 2 == 0);
   }
 

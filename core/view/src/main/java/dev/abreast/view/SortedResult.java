@@ -18,7 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The one kind of {@link Result}: a version of the tree that a view's last step sorts into. */
+/** The operators' {@link Result}: a version of the tree that a view's last step sorts into. */
 final class SortedResult extends Output implements Result {
   private static final Diff NO_CHANGE = new Diff(IntList.of(), IntList.of(), List.of());
 
@@ -78,7 +78,9 @@ final class SortedResult extends Output implements Result {
 
   @Override
   public Diff diffFrom(Result older) {
-    var old = (SortedResult) older;
+    if (!(older instanceof SortedResult old)) {
+      return Diff.between(older.rows(), rows());
+    }
     Edits edits = editsFrom(old);
     if (looksTheSame(old, edits)) {
       return NO_CHANGE;

@@ -148,6 +148,21 @@ class AgreementTest {
     runWithAndWithoutClaims(seed, new RandomQueries(seed)::nextOfFirstEdges);
   }
 
+  /** Most of these are row views. Some seeds leave them so little room that many hand over. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theyAgreeWhereQueriesStartFromIds(long seed) {
+    var queries = new RandomQueries(seed);
+    List<Member> members =
+        new ArrayList<>(Stream.generate(queries::nextFromIds).limit(3 * QUERIES).toList());
+    members.replaceAll(each -> each.query().length() % 4 == 0 ? Claims.in(each, seed) : each);
+    try (Graph graph = new Graph()) {
+      var trial = new Trial(seed, graph, AMPLE.work(), AMPLE.memoryBytes(), RowTunings.of(seed));
+      trial.run(members, seed % 2 == 0 ? 1 : CROWD);
+      assertThat(trial.rowViews).as("views that began as row views").isGreaterThan(QUERIES);
+    }
+  }
+
   private static void runWithAndWithoutClaims(long seed, Supplier<Member> queries) {
     List<Member> members = new ArrayList<>(Stream.generate(queries).limit(QUERIES).toList());
     members.replaceAll(each -> each.query().length() % 4 == 0 ? Claims.in(each, seed) : each);
@@ -188,6 +203,8 @@ class AgreementTest {
     private final boolean isTight;
     private final Planner planner;
     private final NaiveStore naive = new NaiveStore();
+
+    int rowViews;
 
     /** Shortly before daylight saving ends in Berlin. */
     private long timeMillis = Instant.parse("2027-10-31T00:59:56Z").toEpochMilli();
@@ -259,6 +276,7 @@ class AgreementTest {
         this.key = planner.key(member);
         this.watched = new Watched(planner, key, graph);
         watched.copies = copies;
+        rowViews += watched.view instanceof RowView ? 1 : 0;
         this.twin = new Watched(planner, key, graph);
         watched.budget = random.nextBoolean() ? Long.MAX_VALUE : 1;
         if (random.nextBoolean()) {

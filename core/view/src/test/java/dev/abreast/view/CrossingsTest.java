@@ -143,7 +143,9 @@ final class CrossingsTest {
               small.listedWays(),
               pick(0, 0, 1, 64),
               pick(3, 256),
-              pick(0, 0, 8));
+              pick(0, 0, 8),
+              small.rowDrivers(),
+              small.driverDegree());
       return pick(Tuning.DEFAULT, small, small, mixed, mixed);
     }
 

@@ -334,7 +334,7 @@ abstract class LeewayTestBase {
   }
 
   static Planner planner(long seed) {
-    return new Planner(ViewLimits.DEFAULT, Tuning.small(seed), new Interest());
+    return new Planner(ViewLimits.DEFAULT, Tuning.small(seed).withRows(0, 0), new Interest());
   }
 
   Watched watch(Planner planner, String query) {

@@ -47,7 +47,9 @@ final class RerunBenchmark {
             usual.listedWays(),
             64,
             256,
-            Tuning.DEFAULT.leewayPatience());
+            Tuning.DEFAULT.leewayPatience(),
+            0,
+            0);
     Planner following = new Planner(ViewLimits.DEFAULT, follows, new Interest());
     System.out.println("| query | changed | ms, delta | ms, re-run | ms, as chosen |");
     System.out.println("| --- | ---: | ---: | ---: | ---: |");

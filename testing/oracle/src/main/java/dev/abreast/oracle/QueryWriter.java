@@ -36,6 +36,9 @@ final class QueryWriter {
 
   private int namesMade;
 
+  /** Whether each pattern that starts from no variable starts from a label and an id. */
+  boolean isAnchored;
+
   /** The variable that holds the clock, while the subquery that imports it is written. */
   private @Nullable String importedClock;
 

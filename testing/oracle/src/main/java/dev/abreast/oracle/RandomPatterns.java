@@ -47,6 +47,10 @@ final class RandomPatterns {
   }
 
   private String start() {
+    if (query.isAnchored) {
+      String id = query.constant(dice.pick(TinySchema.IDS));
+      return "(%s:%s {id: %s})".formatted(declare(Kind.VERTEX), dice.pick(TinySchema.LABELS), id);
+    }
     return query.spend(names.all().isEmpty() ? 1 : 2) ? node(65, 18) : node(100, 100);
   }
 

@@ -99,6 +99,20 @@ public final class Properties {
     in.at += (field & 1) == 0 ? (int) (field >>> 1) : 0;
   }
 
+  /**
+   * Passes over a field. If it holds the properties itself, this returns where they start, and they
+   * end with it. Otherwise it returns -1.
+   */
+  public static int passField(Bytes in) {
+    long field = in.readVarlong();
+    if ((field & 1) != 0) {
+      return -1;
+    }
+    int first = in.at;
+    in.at += (int) (field >>> 1);
+    return field == TREE_BYTES * 2 && in.data[first] == IN_TREE ? -1 : first;
+  }
+
   /** Views the field that {@code in} is about to read, for as long as {@code in} is unchanged. */
   public Properties open(Bytes in, Cells parts, long position) {
     return open(in, parts, position, Cells.MAX_LENGTH);

@@ -546,11 +546,11 @@ public final class StoreSnapshot implements Snapshot {
     throw store.horizon.compacted("the revision that a handle came from");
   }
 
-  private int numberOfLabel(Name label) {
+  int numberOfLabel(Name label) {
     return numberOf(store.labels, label, label.asLabel);
   }
 
-  private int numberOfType(Name type) {
+  int numberOfType(Name type) {
     return numberOf(store.types, type, type.asType);
   }
 

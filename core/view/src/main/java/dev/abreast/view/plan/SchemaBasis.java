@@ -44,7 +44,7 @@ public final class SchemaBasis {
   }
 
   /** The first labels under which the plan must also look for this one. */
-  List<String> carriersOf(String label) {
+  public List<String> carriersOf(String label) {
     return carriers.computeIfAbsent(label, inUse::carriersOf);
   }
 

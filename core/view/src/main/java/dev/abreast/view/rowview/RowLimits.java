@@ -1,0 +1,35 @@
+package dev.abreast.view.rowview;
+
+import dev.abreast.view.eval.Frame;
+import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.terms.ViewLimits;
+
+/**
+ * Past any of these, the operators take a view over. None is above the node's own limits, so only
+ * the operators ever refuse a view.
+ *
+ * @param drivers how many edges may lead to drivers when it starts over
+ * @param unitWork the work of the head, or of one unit
+ * @param work the work of one advance
+ * @param bytes its state
+ * @param rows the rows of its result
+ */
+record RowLimits(int drivers, int unitWork, int work, int bytes, int rows) {
+  private static final int UNIT_WORK_A_DRIVER = 2;
+  private static final int WORK_A_DRIVER = 64;
+  private static final int BYTES_A_DRIVER = 256;
+
+  /** So that a few drivers can be tried at all. */
+  private static final int LEAST_UNIT_WORK = 32;
+
+  static RowLimits of(Tuning tuning, ViewLimits limits) {
+    int drivers = tuning.rowDrivers();
+    long atOnce = Frame.mostWorkAtOnce(limits);
+    return new RowLimits(
+        drivers,
+        (int) Math.min(atOnce, LEAST_UNIT_WORK + (long) UNIT_WORK_A_DRIVER * drivers),
+        (int) Math.min(atOnce, (long) WORK_A_DRIVER * drivers),
+        (int) Math.min(limits.memoryBytes() / 2, (long) BYTES_A_DRIVER * drivers),
+        limits.rows());
+  }
+}

@@ -1,0 +1,223 @@
+package dev.abreast.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.graph.Graph;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Member;
+import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.terms.ViewLimits;
+import dev.abreast.view.watch.Interest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** When a view is kept by its rows, what that costs, and when the operators take it over. */
+final class RowViewTest {
+  private static final int LOADS = 200;
+  private static final String MINE = "MATCH (me:Desk {id: 1})-[:OWNS]->(l:Load)-[:TO]->(d:Depot) ";
+  private static final String LIST = MINE + "RETURN l.id, l.kg, d.name ORDER BY l.kg DESC";
+
+  private final Graph graph = new Graph();
+  private final Planner planner = new Planner(ViewLimits.DEFAULT, Tuning.DEFAULT, new Interest());
+  private final List<Watched> views = new ArrayList<>();
+
+  @BeforeEach
+  void load() {
+    write(
+        "UNWIND range(0, 9) AS i CREATE (:Desk {id: i}), (:Depot {id: i, name: 'D' + i, fee: i})");
+    for (int desk = 0; desk < 10; desk++) {
+      addLoads(desk, desk * LOADS, LOADS);
+    }
+  }
+
+  @AfterEach
+  void close() {
+    views.forEach(Watched::close);
+    graph.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        LIST,
+        LIST + " LIMIT 5",
+        MINE + "RETURN l.id % 50 AS k, sum(l.kg * d.fee), max(l.kg)",
+        MINE + "WITH l, max(d.fee) AS fee RETURN l.kg + fee AS cost ORDER BY cost"
+      })
+  void aWriteCostsAboutOneDriverAndItsGroup(String query) {
+    Watched watched = watch(query);
+    long first = watched.view.work();
+    write("MATCH (l:Load {id: 207}) SET l.kg = 1000000");
+    check(watched);
+    assertThat(isHandedOver(watched)).isFalse();
+    assertThat(watched.view.work() - first).isPositive().isLessThan(first / 25);
+    assertThat(watched.watchCount()).as("one for each depot, and a few").isLessThan(20);
+    assertThat(watched.view.memoryBytes()).isBetween(8L * LOADS, 80L * LOADS);
+  }
+
+  @Test
+  void aFirstEvaluationStopsWhenItsBudgetIsSpent() {
+    Watched watched = new Watched(planner, planner.key(new Member(LIST)), graph);
+    views.add(watched);
+    View view = watched.view;
+    view.begin(null, graph.pinNewest(), 0, Map.of());
+    view.proceed(50);
+    // The list of drivers is read whole.
+    long spent = view.work();
+    assertThat(spent).isLessThan(LOADS + 50);
+    for (; !view.proceed(50); spent = view.work()) {
+      assertThat(view.work() - spent).isBetween(50L, 70L);
+    }
+    assertThat(view.result().rowCount()).isEqualTo(LOADS);
+  }
+
+  @Test
+  void aHubIsKnownBeforeAnyOfItsDriversIsRead() {
+    addLoads(1, 100_000, 3000);
+    Watched watched = watch(LIST + " LIMIT 5");
+    var operators = new Planner(ViewLimits.DEFAULT);
+    var alone = new Watched(operators, operators.key(new Member(LIST + " LIMIT 5")), graph);
+    views.add(alone);
+    check(watched);
+    var _ = alone.catchUp();
+    assertThat(isHandedOver(watched)).isTrue();
+    assertThat(watched.view.work()).isLessThan(alone.view.work() * 11 / 10);
+  }
+
+  @Test
+  void aViewThatOutgrowsItsStateKeepsItsResultWhileTheRowsStay() {
+    Watched watched = watch(MINE + "RETURN l.id, l.note ORDER BY l.id LIMIT 3");
+    Result before = watched.view.result();
+    write("MATCH (l:Load) WHERE 210 < l.id < 400 SET l.note = '" + "x".repeat(1000) + "'");
+    assertThat(check(watched)).isSameAs(before);
+    assertThat(isHandedOver(watched)).isTrue();
+    write("MATCH (l:Load {id: 201}) SET l.note = 'fragile'");
+    Diff diff = check(watched).diffFrom(before);
+    assertThat(diff.removed().toIntArray()).containsExactly(1);
+    assertThat(diff.added()).containsExactly(List.of(201L, "fragile"));
+  }
+
+  @Test
+  void theOperatorsReportAnErrorAndItsEnd() {
+    Watched watched = watch(MINE + "RETURN l.id, 1000 / l.kg AS share");
+    write("MATCH (l:Load {id: 207}) SET l.kg = 0");
+    assertThat(check(watched).failure()).isNotNull();
+    write("MATCH (l:Load {id: 207}) SET l.kg = 1");
+    assertThat(check(watched).rowCount()).isEqualTo(LOADS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        MINE + "WHERE l.kg > 5000 RETURN l.id, d.name",
+        MINE + "WHERE l.kg > 5000 + d.fee RETURN l.id, d.name",
+        MINE + "RETURN l.id, l.kg > 5000 AS heavy, d.fee > 100 AS dear"
+      })
+  void routingHoldsBackWhatLeavesTheRowsAlone(String query) {
+    Watched watched = watch(query);
+    write("MATCH (l:Load {id: 207}) SET l.kg = 7");
+    check(watched);
+    assertThat(watched.advances).isOne();
+    write("MATCH (l:Load {id: 207}) SET l.kg = 7000");
+    check(watched);
+    assertThat(watched.advances).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {LIST + " LIMIT 1", MINE + "WHERE l.kg > 5000 + d.fee RETURN l.id"})
+  void aViewThatIsAlwaysConcernedInVainGoesToTheOperators(String query) {
+    Watched watched = watch(query);
+    for (int i = 0; i < 400; i++) {
+      write("MATCH (l:Load {id: 207}) SET l.kg = " + i % 2);
+      var _ = watched.catchUp();
+    }
+    check(watched);
+    assertThat(isHandedOver(watched)).isTrue();
+  }
+
+  @Test
+  void aFirstSecondLabelHasItStartOverAndFollowThatLabel() {
+    Watched watched = watch(LIST);
+    write(
+        "MATCH (me:Desk {id: 1}), (d:Depot {id: 1}) CREATE (me)-[:OWNS]->(:Box {id: 1})-[:TO]->(d)");
+    assertThat(check(watched).rowCount()).isEqualTo(LOADS);
+    write("MATCH (b:Box) SET b:Load");
+    assertThat(check(watched).rowCount()).isEqualTo(LOADS + 1);
+    write("MATCH (b:Box) REMOVE b:Load");
+    assertThat(check(watched).rowCount()).isEqualTo(LOADS);
+    assertThat(isHandedOver(watched)).isFalse();
+  }
+
+  @Test
+  void aPropertyThatIsNewToTheGraphGetsAPlanThatWatchesOnlyIt() {
+    Watched watched = watch(MINE + "RETURN l.id, l.urgent");
+    write("MATCH (l:Load {id: 207}) SET l.urgent = true");
+    Result before = check(watched);
+    planner.review(graph.pinNewest(), 10).forEach(each -> each.adopt().run());
+    assertThat(watched.view.isOutdated()).isTrue();
+    watched.forget();
+    assertThat(check(watched)).isSameAs(before);
+    int advances = watched.advances;
+    write("MATCH (l:Load {id: 207}) SET l.kg = 7");
+    check(watched);
+    assertThat(watched.advances).isEqualTo(advances);
+    assertThat(planner.review(graph.pinNewest(), 10)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        MINE + "WHERE l.kg < timestamp() RETURN l.id",
+        "MATCH (l:Load) WHERE l.kg = 7 RETURN l.id",
+        "MATCH (:Desk {id: 1})-[:OWNS]->(:Load)-[:TO]->(:Depot)<-[:TO]-(l) RETURN DISTINCT l.kg"
+      })
+  void theClockScansAndLargeUnitsAreForTheOperators(String query) {
+    assertThat(watch(query).view).isInstanceOf(PlannedView.class);
+  }
+
+  @Test
+  void explainNamesTheDriver() {
+    assertThat(planner.explain(planner.key(new Member(LIST)), graph.pinNewest()))
+        .contains("the rows of one l again");
+  }
+
+  private void addLoads(int desk, int first, int count) {
+    write(
+        """
+        MATCH (me:Desk {id: %d}) UNWIND range(%d, %d) AS i MATCH (d:Depot {id: i %% 10})
+        CREATE (me)-[:OWNS]->(:Load {id: i, kg: 1 + i %% 1000})-[:TO]->(d)
+        """
+            .formatted(desk, first, first + count - 1));
+  }
+
+  private void write(String statement) {
+    assertThat(graph.apply(0, Commit.of(new Change.Cypher(new Member(statement)))))
+        .isInstanceOf(Committed.class);
+  }
+
+  private Watched watch(String query) {
+    views.add(new Watched(planner, planner.key(new Member(query)), graph));
+    check(views.getLast());
+    return views.getLast();
+  }
+
+  /** Advances a view, and compares it with a read, which runs on the operators. */
+  private Result check(Watched watched) {
+    Result live = watched.catchUp();
+    assertThat(live.toMemberResult())
+        .isEqualTo(Watched.read(planner, watched.view.key(), graph.pinNewest()).toMemberResult());
+    return live;
+  }
+
+  private static boolean isHandedOver(Watched watched) {
+    return ((RowView) watched.view).isHandedOver();
+  }
+}
