@@ -64,6 +64,20 @@ final class RowViewTest {
   }
 
   @Test
+  void aTotalThatOnlyTheTailReadsChangesWithNoOtherDriverRead() {
+    Watched watched =
+        watch(
+            MINE
+                + "WITH me, sum(l.kg) AS total MATCH (me)-[:OWNS]->(l:Load)-[:TO]->(d:Depot) "
+                + "WITH d, total, sum(l.kg) AS kg RETURN d.name, 100 * kg / total AS percent");
+    long first = watched.view.work();
+    write("MATCH (l:Load {id: 207}) SET l.kg = 1000000");
+    check(watched);
+    assertThat(isHandedOver(watched)).isFalse();
+    assertThat(watched.view.work() - first).isLessThan(first / 4);
+  }
+
+  @Test
   void aFirstEvaluationStopsWhenItsBudgetIsSpent() {
     Watched watched = new Watched(planner, planner.key(new Member(LIST)), graph);
     views.add(watched);

@@ -11,6 +11,7 @@ final class AnchoredQueries {
   private final List<String> vertices = new ArrayList<>(List.of("me"));
   private final List<String> edges = new ArrayList<>();
   private int made;
+  private boolean hasWhole;
 
   AnchoredQueries(Dice dice) {
     this.dice = dice;
@@ -24,11 +25,25 @@ final class AnchoredQueries {
       edges.clear();
       text.append(" WITH DISTINCT %s MATCH (%s)%s".formatted(last, last, hops())).append(where());
     }
+    if (dice.chance(15)) {
+      text.append(totalFirst());
+    }
     while (dice.chance(35) && vertices.size() < 5) {
       text.append(dice.pick(" MATCH (", " OPTIONAL MATCH (")).append(dice.pick(vertices));
       text.append(")").append(hop()).append(where());
     }
     return text + " " + ending();
+  }
+
+  /** Adds up what has been found, and starts again from an id. */
+  private String totalFirst() {
+    boolean keepsStart = vertices.contains("me") && dice.chance(70);
+    String text = " WITH " + (keepsStart ? "me, " : "") + total() + " AS whole MATCH (me";
+    vertices.clear();
+    vertices.add("me");
+    edges.clear();
+    hasWhole = true;
+    return text + (keepsStart ? "" : named()) + ")" + hops() + where();
   }
 
   private String named() {
@@ -74,6 +89,9 @@ final class AnchoredQueries {
   }
 
   private String test() {
+    if (hasWhole && dice.chance(25)) {
+      return element() + ".n <= whole";
+    }
     return switch (dice.below(10)) {
       case 0 -> dice.pick("", "NOT ") + "(" + vertex() + ")" + edge("") + "(" + vertex() + ")";
       case 1 -> "EXISTS { (" + named() + ")" + edge("") + "()" + edge("") + "(" + vertex() + ") }";
@@ -123,6 +141,10 @@ final class AnchoredQueries {
   private String ending() {
     String first = vertices.get(Math.min(1, vertices.size() - 1));
     String last = vertices.getLast();
+    if (hasWhole && dice.chance(70)) {
+      return "WITH whole, %s%s AS t RETURN t, [whole] AS w%s"
+          .formatted(dice.maybe(80, () -> value() + " AS k, "), total(), page("t"));
+    }
     return switch (dice.below(10)) {
       case 0 -> "RETURN " + total() + " AS a, " + total() + " AS b";
       case 1, 2 -> "RETURN " + value() + " AS a, " + total() + " AS b" + page("a", "b");

@@ -112,7 +112,10 @@ final class RowFrame implements GraphReader, AutoCloseable {
   @Nullable Object chargeFor(@Nullable Object value) {
     if (value instanceof String text) {
       charge(text.length() / CHARS_PER_UNIT);
-    } else if (value != null && !(value instanceof Number) && !(value instanceof Boolean)) {
+    } else if (value != null
+ && !(value instanceof Number)
+ && !(value instanceof FoundVertex)
+ && !(value instanceof Boolean)) {
       charge(Bounds.weight(value) / CHARS_PER_UNIT);
     }
     return value;

@@ -7,6 +7,7 @@ import dev.abreast.view.rowview.SliceStep.Window;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,9 @@ public final class RowPlan {
   /** A relay that each view needs. */
   record Relayed(Relay relay, long mask) {}
 
+  /** The plan of {@linkplain TotalsFirst some totals}, and the arguments that take them. */
+  record Totals(RowPlan plan, int first, int count) {}
+
   public final RowLayout layout;
 
   final Step head;
@@ -58,6 +62,12 @@ public final class RowPlan {
   final int width;
   final int counters;
   final UnitSieve.Yield sieveYield = new UnitSieve.Yield();
+
+  // The rest is set while it is made.
+  @Nullable Totals totals;
+
+  /** The parameters that the head or the units read. */
+  BitSet earlyParameters = new BitSet();
 
   SourceWatch[] sourceWatches = {};
   Relayed[] relays = {};
@@ -135,14 +145,18 @@ public final class RowPlan {
 
   /** Whether the graph has gained a property for which the plan watches all of them. */
   public boolean watchesTooMuch(Snapshot graph) {
-    return unseen.stream().anyMatch(name -> graph.mask(name) != Keys.ALL_PROPERTIES);
+    return unseen.stream().anyMatch(name -> graph.mask(name) != Keys.ALL_PROPERTIES)
+        || (totals != null && totals.plan.watchesTooMuch(graph));
   }
 
   /** Whether another plan of the same query walks and watches the same. */
   public boolean isAlike(RowPlan other) {
     return moves.equals(other.moves)
         && unseen.size() == other.unseen.size()
-        && List.of(relays).equals(List.of(other.relays));
+        && List.of(relays).equals(List.of(other.relays))
+        && (totals == null || other.totals == null
+            ? totals == null && other.totals == null
+            : totals.plan.isAlike(other.totals.plan));
   }
 
   /** A line for people to read. */

@@ -35,11 +35,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a query's clauses into steps, in the order written, and cuts them into the three parts. */
-public final class RowPlanner {
+final class RowPlanner {
   /** A guess at the length of a list of ids, or of one that is unwound. */
   static final int LISTED_IDS = 8;
 
-  private static final int MOST_PARTS = 600;
   private static final int MOST_SOURCES = 16;
 
   /** The operators follow a change to a larger unit, or head, more cheaply. */
@@ -88,39 +87,20 @@ public final class RowPlanner {
   /** The slots by which the tail may be run for some groups alone. */
   private int[] groupKeys = {};
 
-  private RowPlanner(
-      Rewritten query,
-      Snapshot graph,
-      Statistics statistics,
-      RowLimits limits,
-      double driverDegree) {
+  RowPlanner(Scope scope, Facts facts, RowLimits limits, double driverDegree) {
+    this.scope = scope;
+    this.facts = facts;
     this.limits = limits;
     this.driverDegree = driverDegree;
-    facts = query.facts();
-    scope = new Scope(graph, statistics);
     terms = new TermCompiler(scope, this::subquery);
   }
 
-  /** The plan of a whole query, or null if it is for the operators. */
-  public static @Nullable RowPlan plan(
-      Rewritten query, Snapshot graph, Statistics statistics, Tuning tuning, ViewLimits limits) {
-    try {
-      HandOver.unless(Parts.of(query.tree()).count() <= MOST_PARTS, "a long query");
-      var planner =
-          new RowPlanner(
-              query, graph, statistics, RowLimits.of(tuning, limits), tuning.driverDegree());
-      return PlanningWork.counted(() -> planner.plan(query.tree()));
-    } catch (AbreastException refused) {
-      if (refused.code() != ErrorCode.TOO_LARGE) {
-        throw refused;
-      }
-      return null;
-    } catch (HandOver unsuited) {
-      return null;
-    }
-  }
-
-  private RowPlan plan(Block tree) {
+  /**
+   * Plans a query. It may be called once.
+   *
+   * @throws HandOver if that is for the operators
+   */
+  RowPlan plan(Block tree) {
     List<Clause> clauses = new ArrayList<>(tree.clauses());
     Clause.Slice last = takeLastSlice(clauses, tree.order());
     clauses.forEach(this::clause);
@@ -198,6 +178,7 @@ public final class RowPlanner {
       }
     });
     plan.fileSites(hasTests);
+    plan.earlyParameters = terms.earlyParameters;
     return plan;
   }
 

@@ -10,7 +10,11 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import dev.abreast.model.Vertex;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +47,7 @@ public final class RowState extends RowWatches {
     /** Whether it is about to start over. */
     boolean isNew;
 
+    boolean hasTotals;
     boolean hasChanged;
     long work;
 
@@ -50,6 +55,9 @@ public final class RowState extends RowWatches {
       this.to = to;
     }
   }
+
+  /** That of the plan's totals, if it has any. Each advance takes it there first. */
+  private final @Nullable RowState totals;
 
   private RowList sources = RowList.EMPTY;
 
@@ -76,10 +84,14 @@ public final class RowState extends RowWatches {
   public RowState(RowPlan plan, @Nullable Object[] arguments, Watches watches) {
     super(plan, arguments, watches);
     credit = plan.limits.drivers() / 2;
+    totals = plan.totals == null ? null : new RowState(plan.totals.plan(), arguments, watches);
   }
 
   /** As {@code View.touch}. */
   public void touch(long key, long mask, long detail) {
+    if (totals != null) {
+      totals.touch(key, mask, detail);
+    }
     touches = touches == null ? new LongArrayList(2 * TOUCH) : touches;
     if (touches.size() < TOUCH * plan.limits.drivers()) {
       touches.add(key);
@@ -92,6 +104,9 @@ public final class RowState extends RowWatches {
 
   /** As {@code View.begin}. */
   public void begin(@Nullable Snapshot from, Snapshot to) {
+    if (totals != null) {
+      totals.begin(from, to);
+    }
     var next = new Progress(to);
     LongArrayList all = touches;
     boolean follows =
@@ -118,6 +133,13 @@ public final class RowState extends RowWatches {
     if (advance == null) {
       return true;
     }
+    if (totals != null && !advance.hasTotals) {
+      if (!totals.proceed(budget)) {
+        return false;
+      }
+      advance.hasTotals = true;
+      takeTotals(totals.shown(), requireNonNull(plan.totals), advance);
+    }
     var frame = new RowFrame(plan, arguments, advance.to);
     try (frame) {
       evaluateUnits(frame, advance, budget);
@@ -134,6 +156,39 @@ public final class RowState extends RowWatches {
     }
     progress = null;
     return true;
+  }
+
+  private void takeTotals(RowList row, RowPlan.Totals slots, Progress advance) {
+    @Nullable Object[] next = Arrays.copyOf(arguments, slots.first() + slots.count());
+    List<@Nullable Object> values = row.size() == 0 ? null : slots.plan().layout.columns(row, 0);
+    boolean isEarly = shown == null;
+    for (int i = slots.first(); i < next.length; i++) {
+      Object value = values == null ? null : values.get(i - slots.first());
+      HandOver.unless(
+          !(value instanceof Vertex || value instanceof List || value instanceof Map),
+          "a total that may hold a vertex");
+      isEarly |= plan.earlyParameters.get(i) && !Objects.equals(value, next[i]);
+      next[i] = value;
+    }
+    if (isEarly) {
+      // Its sieves have the old values.
+      unwatchAll();
+      sources = RowList.EMPTY;
+      advance.isNew = true;
+    } else if (!Arrays.equals(next, arguments)) {
+      addGroups(inputs, advance.groups);
+      if (plan.isOneGroup) {
+        advance.groups.add(0);
+      }
+    }
+    arguments = next;
+  }
+
+  private static void addGroups(RowList rows, IntArrayList groups) {
+    Bytes in = RowLayout.reader(rows);
+    for (int row = 0; row < rows.size(); row++) {
+      groups.add(in.intAt(rows.start(row)));
+    }
   }
 
   private void evaluateUnits(RowFrame frame, Progress advance, long budget) {
@@ -222,10 +277,7 @@ public final class RowState extends RowWatches {
     for (int i = 0; i < gone.size(); i++) {
       groups.add(old.intAt(inputs.start(gone.getInt(i))));
     }
-    Bytes now = RowLayout.reader(fresh);
-    for (int row = 0; row < fresh.size(); row++) {
-      groups.add(now.intAt(fresh.start(row)));
-    }
+    addGroups(fresh, groups);
     int[] places = new int[order.length];
     Arrays.fill(places, inputs.size());
     inputs = inputs.size() == 0 ? fresh : inputs.edit(gone, fresh, order, places);
@@ -275,7 +327,8 @@ public final class RowState extends RowWatches {
       hasChanged = before == null || !plan.layout.lookTheSame(before, next);
       shown = hasChanged ? next : before;
     }
-    long waste = COST_OF_ADVANCE + (advance.work + frame.work) / WORK_A_VERDICT;
+    long spent = advance.work + frame.work;
+    long waste = spent == 0 ? 0 : COST_OF_ADVANCE + spent / WORK_A_VERDICT;
     settleCredit(before == null ? 0 : hasChanged ? EARNED_BY_CHANGE : -waste);
     HandOver.unless(credit >= 0, "many wakes in vain");
   }
@@ -308,7 +361,7 @@ public final class RowState extends RowWatches {
   }
 
   public long work() {
-    return work;
+    return work + (totals == null ? 0 : totals.work());
   }
 
   private long stateBytes() {
@@ -316,11 +369,15 @@ public final class RowState extends RowWatches {
   }
 
   public long memoryBytes() {
-    return OWN_BYTES + stateBytes() + (shown == null || shown.equals(sorted) ? 0 : shown.bytes());
+    return OWN_BYTES + stateBytes() + (shown == null || shown.equals(sorted) ? 0 : shown.bytes())
+ + (totals == null ? 0 : totals.memoryBytes());
   }
 
   /** Drops the state, and ends every watch. */
   public void close() {
+    if (totals != null) {
+      totals.close();
+    }
     unwatchAll();
     sources = RowList.EMPTY;
     inputs = RowList.EMPTY;

@@ -20,7 +20,9 @@ class RowWatches implements ReadSet.Listener {
   private static final @Nullable Object[] NONE = {};
 
   final RowPlan plan;
-  final @Nullable Object[] arguments;
+
+  /** The array never changes, since sieves read it too. */
+  @Nullable Object[] arguments;
 
   /** Null unless the plan sifts units, and the view has sources. */
   @Nullable UnitSieve unitSieve;

@@ -45,6 +45,9 @@ final class TermCompiler {
   final Map<Site, Uses> uses = new LinkedHashMap<>();
   final Map<Expr, Carried> carried = new LinkedHashMap<>();
 
+  /** Those that are read before the tail. */
+  final BitSet earlyParameters = new BitSet();
+
   /** While the tail is compiled: its first slot, and the slots that units read. */
   private int tailStart = Steps.UNUSED;
 
@@ -211,7 +214,10 @@ final class TermCompiler {
   private Term plain(Expr expr) {
     return switch (expr) {
       case Expr.Literal(var value) -> _ -> value;
-      case Expr.Parameter(int index) -> frame -> frame.arguments[index];
+      case Expr.Parameter(int index) -> {
+        earlyParameters.set(index, earlyParameters.get(index) || !isInTail());
+        yield frame -> frame.arguments[index];
+      }
       case Variable variable -> slot(scope.use(variable));
       case Expr.Timestamp _ -> throw new HandOver("the clock");
       case Expr.Property property -> property(property);
