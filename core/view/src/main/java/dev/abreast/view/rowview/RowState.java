@@ -107,6 +107,10 @@ public final class RowState extends RowWatches {
     if (totals != null) {
       totals.begin(from, to);
     }
+    if (from == null || progress != null) {
+      // Its touches may have been dropped, even later ones. Only new watches get those again.
+      forget();
+    }
     var next = new Progress(to);
     LongArrayList all = touches;
     boolean follows =
@@ -172,8 +176,7 @@ public final class RowState extends RowWatches {
     }
     if (isEarly) {
       // Its sieves have the old values.
-      unwatchAll();
-      sources = RowList.EMPTY;
+      forget();
       advance.isNew = true;
     } else if (!Arrays.equals(next, arguments)) {
       addGroups(inputs, advance.groups);
@@ -182,6 +185,12 @@ public final class RowState extends RowWatches {
       }
     }
     arguments = next;
+  }
+
+  /** Ends all watches, so that starting over makes each anew. */
+  private void forget() {
+    unwatchAll();
+    sources = RowList.EMPTY;
   }
 
   private static void addGroups(RowList rows, IntArrayList groups) {
@@ -378,8 +387,7 @@ public final class RowState extends RowWatches {
     if (totals != null) {
       totals.close();
     }
-    unwatchAll();
-    sources = RowList.EMPTY;
+    forget();
     inputs = RowList.EMPTY;
     sorted = RowList.EMPTY;
     shown = null;
