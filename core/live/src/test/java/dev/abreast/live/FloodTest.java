@@ -38,10 +38,10 @@ final class FloodTest {
           "MATCH (:Load {id: $i})-[:AT]->(b:Bay) RETURN b.id, b.n",
           "MATCH (:Bay {id: 0})<-[:AT]-(l:Load) WHERE l.n + 0 = $i RETURN l.id");
 
+  /** A row view would watch a lone vertex itself, and so start none of the relays counted here. */
   @AutoClose
   private final TestNode node =
-      new TestNode(
-          TestNode.OPTIONS.withPacing(new LiveOptions.Pacing(500, 4_000, 5_000, 16, INBOX)));
+      new TestNode(TestNode.OPTIONS.withPacing(new LiveOptions.Pacing(500, 4_000, 5_000, 16, INBOX, 128, 2_000, Tuning.DEFAULT.withRows(0, 0))));
 
   private final Screen screen = node.connect();
 
