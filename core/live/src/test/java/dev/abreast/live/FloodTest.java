@@ -41,7 +41,10 @@ final class FloodTest {
   /** A row view would watch a lone vertex itself, and so start none of the relays counted here. */
   @AutoClose
   private final TestNode node =
-      new TestNode(TestNode.OPTIONS.withPacing(new LiveOptions.Pacing(500, 4_000, 5_000, 16, INBOX, 128, 2_000, Tuning.DEFAULT.withRows(0, 0))));
+      new TestNode(
+          TestNode.OPTIONS.withPacing(
+              new LiveOptions.Pacing(
+                  500, 4_000, 5_000, 16, INBOX, 128, 2_000, Tuning.DEFAULT.withRows(0, 0))));
 
   private final Screen screen = node.connect();
 

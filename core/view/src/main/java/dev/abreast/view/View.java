@@ -60,7 +60,8 @@ public interface View {
    * it ends.
    *
    * @param from any revision at which the graph was still as the last advance saw it, as far as the
-   *     view watches it; or null to start over, as the first advance does anyway. It must then make all its watches anew, since touches after {@code to} may have been dropped
+   *     view watches it; or null to start over, as the first advance does anyway. It must then make
+   *     all its watches anew, since touches after {@code to} may have been dropped
    * @param clockMillis what {@code timestamp()} gives. If it goes backwards, the view starts over
    * @param parts the results at {@code to} of its {@link #parts}
    */

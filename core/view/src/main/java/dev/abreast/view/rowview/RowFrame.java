@@ -113,9 +113,9 @@ final class RowFrame implements GraphReader, AutoCloseable {
     if (value instanceof String text) {
       charge(text.length() / CHARS_PER_UNIT);
     } else if (value != null
- && !(value instanceof Number)
- && !(value instanceof FoundVertex)
- && !(value instanceof Boolean)) {
+        && !(value instanceof Number)
+        && !(value instanceof FoundVertex)
+        && !(value instanceof Boolean)) {
       charge(Bounds.weight(value) / CHARS_PER_UNIT);
     }
     return value;

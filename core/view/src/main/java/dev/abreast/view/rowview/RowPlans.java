@@ -54,7 +54,8 @@ public final class RowPlans {
     RowPlan totals = plan(split.totals());
     RowPlan rest = totals == null ? null : plan(split.rest());
     if (totals != null && rest != null) {
-      rest.totals = new RowPlan.Totals(totals, split.firstArgument(), split.totals().columns().size());
+      rest.totals =
+          new RowPlan.Totals(totals, split.firstArgument(), split.totals().columns().size());
     }
     return rest;
   }

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.model.Vertex;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import dev.abreast.model.Vertex;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -378,8 +378,10 @@ public final class RowState extends RowWatches {
   }
 
   public long memoryBytes() {
-    return OWN_BYTES + stateBytes() + (shown == null || shown.equals(sorted) ? 0 : shown.bytes())
- + (totals == null ? 0 : totals.memoryBytes());
+    return OWN_BYTES
+        + stateBytes()
+        + (shown == null || shown.equals(sorted) ? 0 : shown.bytes())
+        + (totals == null ? 0 : totals.memoryBytes());
   }
 
   /** Drops the state, and ends every watch. */

@@ -124,8 +124,8 @@ record TotalsFirst(Block totals, Block rest, int firstArgument) {
   }
 
   /**
-   * Adds a clause, and binds each total as late as possible. One that only the tail reads can change
-   * with no need to evaluate the units again.
+   * Adds a clause, and binds each total as late as possible. One that only the tail reads can
+   * change with no need to evaluate the units again.
    */
   private static void add(Clause clause, Map<Variable, Expr> unbound, List<Clause> rest) {
     Clause next = clause;
