@@ -61,8 +61,12 @@ final class PlainParameters {
       value = depth < MOST_DEPTH ? object(depth + 1) : null;
     } else if (skip("null")) {
       return null;
+    } else if (skip("true")) {
+      value = true;
+    } else if (skip("false")) {
+      value = false;
     } else {
-      value = skip("true") ? Boolean.TRUE : skip("false") ? Boolean.FALSE : number();
+      value = number();
     }
     return value == null ? NOT_PLAIN : value;
   }
