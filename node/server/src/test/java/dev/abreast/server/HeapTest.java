@@ -30,7 +30,8 @@ class HeapTest {
     isIdle.set(true);
     fitFully(heap, 100 * MIB, 250 * MIB);
     long forGraph = Math.min(1500 * MIB, Runtime.getRuntime().maxMemory() / 2);
-    assertThat(heldBytes()).isBetween(forGraph - 20 * MIB, Math.max(forGraph, 1265 * MIB));
+    long withBurst = Math.max(forGraph + 150 * MIB, 1265 * MIB);
+    assertThat(heldBytes()).isBetween(withBurst - 20 * MIB, withBurst);
   }
 
   @Test
