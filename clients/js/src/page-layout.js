@@ -44,6 +44,8 @@ const MOST_GROWTH = 50;
 /**
  * Where a list is cut into pages. It never changes.
  *
+ * Most lists are never read past their first page, so one has no ends until more is asked for.
+ *
  * Each page begins after the end of the one before, so no row can fall between two. A last member,
  * the tail, has the next page's rows. It shows only while the list is open, which is until the tail
  * is full and gets an end of its own. A list with ends also keeps its head, the tail that it began
@@ -301,11 +303,12 @@ export class PageLayout {
       joined = 0;
     }
     const tail = pages.at(-1) ?? [];
-    const pins = this.#isOpen && tail.length > size;
+    const isUncut = this.#ends.length === 0;
+    const pins = this.#isOpen && tail.length > size && (!isUncut || this.#asked > 1);
     if (pins) ends.push(this.#key(tail[size - 1], isTotal));
     const dropped = ends.splice(this.#asked + MOST_GROWTH);
     const hasRunOut = tail.length === 0 || pages.slice(0, -1).every(({ length }) => length === 0);
-    const isOpen = dropped.length === 0 && (this.#isOpen ? !pins : hasRunOut);
+    const isOpen = dropped.length === 0 && (this.#isOpen ? !pins || isUncut : hasRunOut);
     const isSame =
       ends.length === this.#ends.length && ends.every((end, i) => end === this.#ends[i]);
     const pinned = pages.flat().length - tail.length + (pins ? size : 0);
@@ -332,7 +335,8 @@ export class PageLayout {
 
   /** The layout that shows one more page. */
   opened() {
-    return this.#isOpen ? this : this.#with(this.#ends, true, this.#asked + 1, this.#check);
+    const isUnderWay = this.#isOpen && (this.#ends.length > 0 || this.#asked > 1);
+    return isUnderWay ? this : this.#with(this.#ends, true, this.#asked + 1, this.#check);
   }
 
   /** @type {(ends: Value[][], isOpen: boolean, asked: number, check: Check, mayBeTotal?: boolean) => PageLayout} */

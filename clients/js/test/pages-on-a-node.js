@@ -54,10 +54,12 @@ await add(1, 40);
 await shows(13, false);
 list.close();
 
-// Once a pinned page that shows alone is empty, the next one shows, with no further commit.
+// Once the pinned pages that show are empty, the next one shows, with no further commit.
 const again = client.watchPages({ query }, options, (state) => states.push(state));
 await shows(5, true);
-while (states.at(-1).rows.length === 5) await add(1, 20);
+again.loadMore();
+await shows(10, true);
+while (states.at(-1).rows.length === 10) await add(1, 20);
 await add(8, 50);
 await client.commit({ do: [{ cypher: "MATCH (m:Note) WHERE m.at.second < 50 DELETE m" }] });
 await shows(5, true);
@@ -97,7 +99,10 @@ for (const capped of [{ query, params: { limit: 5 } }, { query: query.replace("$
   await assert.rejects(failure({ name: "notes" }, options), /must end with LIMIT \$limit/);
 }
 const backwards = query.replace("at, id", "at DESC, id DESC");
-await assert.rejects(failure({ query: backwards }, options), /in its own order/);
+const cutBackwards = new Promise((_, reject) => {
+  const cut = client.watchPages({ query: backwards }, options, () => cut.loadMore(), reject);
+});
+await assert.rejects(cutBackwards, /in its own order/);
 const mixed = query.replaceAll("m.at", "CASE m.id % 2 WHEN 0 THEN 'even' ELSE 1 END");
 await assert.rejects(failure({ query: mixed }, options), /values of one type/);
 

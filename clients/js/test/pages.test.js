@@ -66,13 +66,30 @@ async function refuse(code) {
   await vi.advanceTimersByTimeAsync(0);
 }
 
+test("a list is one member until more is asked for", async () => {
+  const states = [];
+  const list = client.watchPages({ query }, options, (state) => states.push(state));
+  await serve([1, 2, 3, 4]);
+
+  expect(names.size).toBe(1);
+  expect(socket.sent).toEqual([]);
+  expect(states.at(-1)).toMatchObject({ rows: [{ id: 1 }, { id: 2 }], hasMore: true });
+
+  list.loadMore();
+  list.loadMore();
+  do await serve([1, 2, 3, 4, 5, 6, 7]);
+  while (socket.sent.length > 0);
+
+  expect(states.at(-1).rows.map(({ id }) => id)).toEqual([1, 2, 3, 4]);
+});
+
 test("a list keeps its pages while a full node refuses the next", async () => {
   const states = [];
   const ids = [1, 2, 3, 4, 5];
   const list = client.watchPages({ query }, options, (state) => states.push(state));
   await serve(ids);
-  await serve(ids);
   list.loadMore();
+  await serve(ids);
 
   await refuse("overloaded");
   await vi.advanceTimersByTimeAsync(1000);
@@ -280,7 +297,7 @@ test("a list whose query puts every row before each end gives an error", async (
   const ids = Array.from({ length: 12 }, (_, i) => i + 1);
   const onError = vi.fn();
   const query = "sortsAfter([-id], $after) sortsAfter([-id], $until) $limit";
-  client.watchPages({ query }, options, () => {}, onError);
+  const list = client.watchPages({ query }, options, () => list.loadMore(), onError);
 
   do await serve(ids, (_, after) => !after);
   while (socket.sent[0]?.op === "modify");
@@ -290,8 +307,9 @@ test("a list whose query puts every row before each end gives an error", async (
 
 test("a list that is emptied shows that at the group's revision", async () => {
   const states = [];
-  client.watchPages({ query }, options, (state) => states.push(state));
+  const list = client.watchPages({ query }, options, (state) => states.push(state));
   await serve([1, 2, 3]);
+  list.loadMore();
   await serve([1, 2, 3]);
 
   const members = Object.fromEntries(
@@ -311,18 +329,19 @@ test("a list that is emptied shows that at the group's revision", async () => {
 
 test("a list's last state is stale once it has an error", async () => {
   const told = [];
-  client.watchPages(
+  const list = client.watchPages(
     { query },
     options,
     ({ live }) => told.push(live),
     ({ code }) => told.push(code),
   );
   await serve([1, 2, 3]);
+  list.loadMore();
 
   await refuse("too_expensive");
   await refuse("too_expensive");
 
-  expect(told).toEqual([true, false, "too_expensive"]);
+  expect(told).toEqual([true, true, false, "too_expensive"]);
 });
 
 test("a listener that asks for more hears of it after it has returned", async () => {
@@ -332,12 +351,14 @@ test("a listener that asks for more hears of it after it has returned", async ()
     list.loadMore();
     drawn.push(rows.length);
   });
-  await serve([1, 2, 3]);
-  await serve([1, 2, 3]);
+  await serve([1, 2, 3, 4, 5]);
+  list.loadMore();
+  await serve([1, 2, 3, 4, 5]);
+  await serve([1, 2, 3, 4, 5]);
 
   socket.drop(1006);
 
-  expect(drawn).toEqual([2, 3]);
+  expect(drawn).toEqual([4, 5]);
 });
 
 test("a list keeps rows while its parameters change and change back", async () => {
@@ -355,8 +376,10 @@ test("a list keeps rows while its parameters change and change back", async () =
 });
 
 test("a client that closes while a list changes leaves no timer", async () => {
-  client.watchPages({ query }, options, () => {});
+  const list = client.watchPages({ query }, options, () => {});
   await serve([1, 2, 3]);
+  list.loadMore();
+  await vi.advanceTimersByTimeAsync(0);
 
   client.close();
   await vi.advanceTimersByTimeAsync(5000);
