@@ -226,7 +226,7 @@ class BulkLoadTest {
 
     @Override
     public synchronized long write(Bytes bytes) {
-      return stored.write(bytes).length - bytes.length;
+      return (long) stored.write(bytes).length - bytes.length;
     }
 
     @Override
