@@ -23,6 +23,9 @@ The rest follow from the tree that is planned, which no later pass changes.
 | | a key that fails leads to no vertex | `SeekStep.keysToSeek`, and `Tuples` in commits |
 | | the lookup itself makes each test that narrows it, from the row that it keeps | `isTestedByLookup`, `SeekStep.usePrefixedIndexes` and `walksAlikeForAllRows` |
 | | no further label hides a vertex with the key | the labels in use, which a view's policies name. A commit asks as it runs (`Move.UnlessCarried`) |
+| Policies narrowed by the ends of edges | no edge of the type has had another label at that end | `ListOwners`, which the writer tells before it publishes. `DefinitionHistory` then gives other policies, and each group checks those before it pushes. It keeps two names for each type that has a policy |
+| A key without the claims of dropped tests | no plan reads an argument that its tree lacks | `Shape.readsArgument`, on the final tree. A query with a searched form keeps all |
+| Common and own parts under a policy | each visible row is in exactly one part, and the common one comes to no hidden row | the own part's `NOT` of the common alternatives, and the witnesses that `HubPermission` adds. `PermissionModelsTest` checks rows and work |
 | Lookup by a unique key under a policy | a value has one vertex at most. Only the secrecy of the work rests on that | `Data.uniqueKeysOf`, as it runs |
 | Seek by an element id | the element is a vertex | `Starts.addAnchor` (new) |
 | Screen | all rows pass the lookup, no part comes before the ranking, and each error can be foreseen | `Screen.of`, on the finished steps |

@@ -47,6 +47,9 @@ public final class Policies {
   /** Follows conditions that are only for release 0.9.3, which reads no further than this word. */
   private static final String SUPERSEDED = "superseded";
 
+  /** Comes before the {@link EdgeEnds}, where a label could stand. No label is empty. */
+  private static final String ENDS = "";
+
   /** What a query is run for. */
   public enum Use {
     /** A definition's query or statement. */
@@ -79,6 +82,7 @@ public final class Policies {
   private final SortedMap<String, String> labels;
   private final SortedMap<String, String> types;
   private final @Nullable Set<String> mixed;
+  private final EdgeEnds ends;
   private final @Nullable Policies general;
   private final boolean isClosed;
   private final @Nullable WriteRules writeRules;
@@ -103,6 +107,7 @@ public final class Policies {
     this.labels = Collections.unmodifiableSortedMap(new TreeMap<>(labels));
     this.types = Collections.unmodifiableSortedMap(new TreeMap<>(types));
     this.mixed = null;
+    this.ends = EdgeEnds.UNKNOWN;
     this.general = null;
     this.labelsForOldLeader = null;
   }
@@ -110,11 +115,13 @@ public final class Policies {
   private Policies(
       Policies general,
       @Nullable Set<String> mixed,
+      EdgeEnds ends,
       @Nullable SortedMap<String, String> labelsForOldLeader) {
     this.labels = general.labels;
     this.types = general.types;
     this.mixed = mixed == null ? null : Collections.unmodifiableSet(new TreeSet<>(mixed));
     this.labelsForOldLeader = labelsForOldLeader;
+    this.ends = ends;
     this.general = general;
     this.isClosed = general.isClosed;
     this.writeRules = general.writeRules;
@@ -190,7 +197,16 @@ public final class Policies {
 
   /** The same for a graph in which only these labels share a vertex. Its queries test less. */
   public Policies whereMixed(Set<String> someLabels) {
-    return new Policies(forAnyGraph(), someLabels, null);
+    return whereMixed(someLabels, EdgeEnds.UNKNOWN);
+  }
+
+  /** The same for one whose edges also have these ends. */
+  public Policies whereMixed(Set<String> someLabels, EdgeEnds someEnds) {
+    return new Policies(forAnyGraph(), someLabels, someEnds, null);
+  }
+
+  public EdgeEnds ends() {
+    return ends;
   }
 
   /**
@@ -198,7 +214,7 @@ public final class Policies {
    * conditions for the labels. Later releases skip them.
    */
   public Policies withOldLeadersLabels(Map<String, String> conditions) {
-    return new Policies(forAnyGraph(), null, new TreeMap<>(conditions));
+    return new Policies(forAnyGraph(), null, EdgeEnds.UNKNOWN, new TreeMap<>(conditions));
   }
 
   public Policies forAnyGraph() {
@@ -279,8 +295,15 @@ public final class Policies {
       words.remove();
     }
     var policies = new Policies(labels, types, isClosed, null);
-    boolean isNarrowed = Boolean.parseBoolean(words.remove());
-    return new Applied(isNarrowed ? policies.whereMixed(Set.copyOf(words)) : policies, use);
+    if (!Boolean.parseBoolean(words.remove())) {
+      return new Applied(policies, use);
+    }
+    EdgeEnds ends = EdgeEnds.UNKNOWN;
+    if (ENDS.equals(words.peek())) {
+      words.remove();
+      ends = new EdgeEnds(takeMap(words), takeMap(words));
+    }
+    return new Applied(policies.whereMixed(Set.copyOf(words), ends), use);
   }
 
   private static Map<String, String> takeMap(Deque<String> words) {
@@ -304,6 +327,11 @@ public final class Policies {
       append(out, CLOSED);
     }
     append(out, String.valueOf(mixed != null));
+    if (!ends.equals(EdgeEnds.UNKNOWN)) {
+      append(out, ENDS);
+      append(out, ends.from());
+      append(out, ends.to());
+    }
     if (mixed != null) {
       mixed.forEach(label -> append(out, label));
     }
@@ -330,7 +358,8 @@ public final class Policies {
         && isClosed == that.isClosed
         && Objects.equals(writeRules, that.writeRules)
         && Objects.equals(labelsForOldLeader, that.labelsForOldLeader)
-        && Objects.equals(mixed, that.mixed);
+        && Objects.equals(mixed, that.mixed)
+        && ends.equals(that.ends);
   }
 
   @Override

@@ -44,6 +44,16 @@ public record Barrier(
     return new Barrier(permissions, List.of(), List.of(), Map.of());
   }
 
+  /** The same without its order. A planner can still tell which conditions the query lacked. */
+  public Barrier lifted() {
+    return new Barrier(permissions, policies, List.of(), Map.of());
+  }
+
+  /** Whether each of its clause's conditions may be moved as any written one may. */
+  public boolean isOpen() {
+    return permissions.isEmpty() && !hidesAny();
+  }
+
   public boolean hidesAny() {
     return !witnesses.isEmpty();
   }
@@ -117,6 +127,23 @@ public record Barrier(
   public Barrier withFirst(List<Expr> more) {
     List<Expr> all = Stream.concat(first.stream(), more.stream()).toList();
     return new Barrier(permissions, policies, all, witnesses);
+  }
+
+  /** The same with some more conditions of policies, which can't fail. */
+  public Barrier withPolicies(List<Expr> more) {
+    List<Expr> all = Stream.concat(policies.stream(), more.stream()).toList();
+    return new Barrier(permissions, all, first, witnesses).withFirst(more);
+  }
+
+  /** The same where some variables have to wait for more. */
+  public Barrier awaiting(Map<Variable, Set<Variable>> more) {
+    Map<Variable, Set<Variable>> all = new HashMap<>(witnesses);
+    more.forEach((variable, needed) -> {
+      Set<Variable> both = new HashSet<>(needed);
+      both.addAll(witnesses.getOrDefault(variable, Set.of()));
+      all.put(variable, both);
+    });
+    return new Barrier(permissions, policies, first, all);
   }
 
   /** That of a clause with other variables. Its conditions have them already. */

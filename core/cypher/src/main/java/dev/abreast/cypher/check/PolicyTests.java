@@ -100,6 +100,23 @@ final class PolicyTests {
     return tests;
   }
 
+  /** The same for a vertex that may have another label, and then needs no test here. */
+  List<Expr> ofVertexIfLabelled(Variable vertex, String label) {
+    Expr isOther = new Expr.Unary(UnaryOperator.NOT, new Expr.HasLabel(vertex, label));
+    return ofVertex(vertex, label).stream()
+        .<Expr>map(test -> new Expr.Or(List.of(isOther, test)))
+        .toList();
+  }
+
+  /** Whether every vertex with this first label is visible. */
+  boolean showsAll(@Nullable String label) {
+    return label != null
+        && mixed != null
+        && !mixed.contains(label)
+        && !vertices.restricts(label)
+        && (!hidesUndeclared || vertices.conditions.containsKey(label));
+  }
+
   private List<Expr> ofUnknownLabel(Variable vertex) {
     List<Expr> tests = ofAnyLabel(vertex, vertices.conditions.keySet());
     if (hidesUndeclared && !needsAllDeclared) {

@@ -1,9 +1,15 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.cypher.EdgeEnds;
+import dev.abreast.cypher.Policies;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Definitions;
+import dev.abreast.graph.Direction;
+import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.constraint.ConstraintCodec;
+import dev.abreast.graph.layout.EdgeLists;
+import dev.abreast.graph.layout.Names;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.graph.store.Registers;
 import dev.abreast.graph.store.Registers.Register;
@@ -104,22 +110,44 @@ public final class DefinitionHistory {
     return known.answer;
   }
 
-  /** Tells the policies which labels share a vertex, at any revision in history. */
+  /** Tells the policies which labels share a vertex or end an edge, at any revision in history. */
   @SuppressWarnings("ReferenceEquality") // Comparing them would take as long as the work saved.
   private Definitions forLabelsInUse(Definitions general) {
     if (general.policies().isEmpty()) {
       return general;
     }
     OtherLabels others = store.otherLabelsInHistory;
-    long version = others.version();
+    long version =
+        others.version() + store.owners.changes() + store.labels.epoch() + store.types.epoch();
     Narrowed known = narrowed;
     if (known == null || known.general != general || known.schemaVersion != version) {
       Set<String> mixed = new HashSet<>(others.all().toList());
       List.copyOf(mixed).forEach(label -> mixed.addAll(others.carriersOf(label)));
-      known = new Narrowed(general, version, general.with(general.policies().whereMixed(mixed)));
+      Set<String> types = general.policies().types().keySet();
+      var ends = new EdgeEnds(onlyOwners(types, Direction.OUT), onlyOwners(types, Direction.IN));
+      Policies form = general.policies().whereMixed(mixed, ends);
+      // Every group checks its members again when it is given other definitions.
+      boolean isSame =
+          known != null && known.general == general && known.answer.policies().equals(form);
+      known =
+          new Narrowed(
+              general, version, known != null && isSame ? known.answer : general.with(form));
       narrowed = known;
     }
     return known.answer;
+  }
+
+  private Map<String, String> onlyOwners(Set<String> types, Direction direction) {
+    Map<String, String> labels = new HashMap<>();
+    for (String type : types) {
+      Names.Entry entry = store.types.find(Name.of(type));
+      int label =
+          entry == null ? -1 : store.owners.onlyLabel(EdgeLists.code(entry.number, direction));
+      if (label >= 0) {
+        labels.put(type, store.labels.get(label).name.text());
+      }
+    }
+    return labels;
   }
 
   /** Refuses, for now, a commit whose names were replaced by what they no longer stand for. */

@@ -65,9 +65,9 @@ final class MoveOrder {
   private static final double CANDIDATE_VISITS = 2;
 
   /**
-   * A pattern with an anchor of its own starts from candidates only if that looks this many times
-   * cheaper. The hops from an anchor mostly keep no rows, and its subquery runs once for a vertex
-   * however many rows come to it.
+   * A pattern with an anchor of its own starts from candidates, or from a policy, only if that
+   * looks this many times cheaper. The hops from an anchor mostly keep no rows, and its subquery
+   * runs once for a vertex however many rows come to it.
    */
   private static final double CANDIDATES_MARGIN = 8;
 
@@ -83,6 +83,9 @@ final class MoveOrder {
   private record Filter(Set<Variable> reads, double share) {}
 
   private final boolean hasOwnAnchor;
+
+  /** Whether the query would have had a start with no policy. */
+  private final boolean hasWrittenStart;
 
   /** A move, how many vertices or edges it visits for each row, and how many of them it keeps. */
   private record Option(Move move, double visits, double kept) {
@@ -102,6 +105,8 @@ final class MoveOrder {
     this.barrier = match.barrier();
     this.starts = new Starts(match, draft);
     this.hasOwnAnchor = starts.hasOwnAnchor();
+    this.hasWrittenStart =
+        hasOwnAnchor || starts.anchors.stream().anyMatch(each -> !isByPolicy(each.seek()));
     for (Expr condition : match.conditions()) {
       var filter =
           new Filter(
@@ -135,6 +140,16 @@ final class MoveOrder {
             .map(order::improved)
             .orElseGet(() -> order.new Attempt())
             .chosen();
+  }
+
+  /** Whether a move finds all the vertices that a policy allows, and those may be many. */
+  private boolean isByPolicy(Move move) {
+    return switch (move) {
+      case Move.Seek seek ->
+          !seek.property().equals(Entities.ID) && barrier.policies().contains(seek.condition());
+      case Move.Accepted(Candidates found) -> barrier.policies().contains(found.condition());
+      default -> false;
+    };
   }
 
   /** The cheapest move may multiply the rows of a dearer one that has to come anyway. */
@@ -178,7 +193,8 @@ final class MoveOrder {
 
     double weighedCost() {
       boolean turnsRound = hasOwnAnchor && moves.stream().anyMatch(Move.Accepted.class::isInstance);
-      return turnsRound ? CANDIDATES_MARGIN * cost : cost;
+      boolean passesOverQuery = hasWrittenStart && !moves.isEmpty() && isByPolicy(moves.getFirst());
+      return turnsRound || passesOverQuery ? CANDIDATES_MARGIN * cost : cost;
     }
 
     Attempt complete(Option first) {
@@ -240,6 +256,10 @@ final class MoveOrder {
         }
       }
       keepToBarrier(options);
+      // All that a policy finds would be paired with each row, which an edge leads on from anyway.
+      if (options.stream().anyMatch(option -> option.move instanceof Move.Follow)) {
+        options.removeIf(option -> isByPolicy(option.move));
+      }
       // A path of variable length is walked whole for each row, even if both its ends are known.
       if (options.stream().anyMatch(Option::walksPaths)) {
         options.removeIf(option ->

@@ -111,7 +111,9 @@ final class Starts {
 
   /** Whether a condition is a {@link PolicyKey} of a vertex. */
   static boolean isKey(Expr condition, Variable vertex, Barrier barrier) {
-    return barrier.policies().contains(condition) && PolicyKey.in(condition, vertex) != null;
+    return barrier.hidesAny()
+        && barrier.policies().contains(condition)
+        && PolicyKey.in(condition, vertex) != null;
   }
 
   /** The filters that indexes prefixed by a seek's key could answer, the narrowest kinds first. */

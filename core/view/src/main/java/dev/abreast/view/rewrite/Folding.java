@@ -4,7 +4,9 @@ import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Types;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.Set;
  * <pre>{@code
  * $x IS NULL OR f.x = $x                        true, or f.x = $x
  * f.x = coalesce($x, f.x)                       f.x = f.x, or f.x = $x
+ * f.x = $x, under the policy f.x IN $auth.xs    f.x = $x
  * ORDER BY CASE $by WHEN 'age' THEN f.age END   ORDER BY f.age, or no key
  * }</pre>
  */
@@ -76,7 +79,7 @@ final class Folding {
   private Clause clause(Clause clause) {
     return switch (clause) {
       case Clause.Match match -> {
-        Clause.Match folded = match.mapConditions(each -> test(each, true));
+        Clause.Match folded = withChosenKeys(match.mapConditions(each -> test(each, true)));
         yield Trees.withConditions(folded, Trees.without(folded.conditions(), List.of(TRUE)));
       }
       case Clause.Filter filter -> {
@@ -85,6 +88,26 @@ final class Folding {
       }
       default -> Trees.mapExpressions(clause, expr -> fold(expr, false));
     };
+  }
+
+  /** Where a query picks one of the keys that a policy allows, that one becomes the policy. */
+  private Clause.Match withChosenKeys(Clause.Match match) {
+    for (Expr policy : match.barrier().policies()) {
+      if (policy instanceof Expr.Binary(var operator, Expr.Property key, Expr.Parameter allowed)
+          && operator == BinaryOperator.IN) {
+        for (Expr test : match.conditions()) {
+          if (test instanceof Expr.Binary(_, var left, Expr.Parameter chosen)
+              && Forms.isEquality(test)
+              && left.equals(key)
+              && context.ask(new Expr.Binary(operator, chosen, allowed)).isTrue()) {
+            Clause.Match narrower = match.mapConditions(each -> each.equals(policy) ? test : each);
+            return Trees.withConditions(
+                narrower, narrower.conditions().stream().distinct().toList());
+          }
+        }
+      }
+    }
+    return match;
   }
 
   /** The same as {@link #fold}, for an expression that has to be a boolean or null. */
