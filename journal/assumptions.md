@@ -82,6 +82,16 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | [Idle memory for the heap](idle-memory.md) | memory that is unused now can be spared, and the graph's limit leaves room for the whole heap | `HeapTest`, with and without idle memory. It stays within the heap's limit |
 | [A rarer `alive`](socket-budget.md#a-rarer-alive) | only a client that has offered to wait gets it, and none just after a request | `IdleTimersTest`, `SessionTest` and a protocol case. It keeps 8 bytes for each connection |
 
+## Opening groups
+
+| Mechanism | It assumes that | Made sure of by |
+| --- | --- | --- |
+| [`Resolver`](changing-a-panel.md) | a name's text under its policies depends only on the definitions and the kind of caller | `ResolverTest`, which compares it with `Caller.resolve` for random callers. It keeps a 64th of the memory for queries |
+| Planning on a socket's thread | known members with small values take microseconds | `Pacing.quickBytes`, which the random tests shrink, and `OpeningTest`. Every refusal is left to the slow lane |
+| A fingerprint as a sum | the members' digests differ, since their names do | `ResolverTest`, against the fingerprint of a new group |
+| A group that changes in place | it is then as a new group on the same views | `Group.forgetCuts`, and the modifies of `RandomScheduleTest` and the simulation, against the oracle |
+| [Readings of a hub's changed edges](changed-edges-of-hubs.md) | one holds at every revision from the edge's last change on | `HubsTest`, at random recent revisions, and the shrunk property tests. They count towards the limit on copies |
+
 ## The archive
 
 | Mechanism | It assumes that | Made sure of by |
