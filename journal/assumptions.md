@@ -100,6 +100,15 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | Spool | its blocks continue the last span | each block's digest, as it is added. It holds the commits of one backup's time, on disk |
 | Restore inside a block | the part has the cluster's own digest | a first replay to the block's end |
 
+## The offline import
+
+| Mechanism | It assumes that | Made sure of by |
+| --- | --- | --- |
+| [Sorting](offline-import.md) | a put or a link without `if_exists` depends only on earlier changes of its own element, and on its ends' first puts | `BulkLoad.takes`, and `BulkLoadTest`, which compares graphs and first refusals with those of commits |
+| | the sort is stable, so edits fold in the order of the files | the same test, with random sizes of runs and numbers of tasks |
+| A second writer of layouts | commits can edit what it builds, and `LogicalSize` is theirs | the same test goes on with commits on both graphs, also shrunk. Nodes and fields are written by the editor's own methods |
+| Its memory | a task holds two buffers of at most 32 MiB, and 16 KiB of each run. Besides, it keeps the names, 1.5 bits for each mention of a vertex, and 12 bytes for each leaf of a label's tree or of one list | a load of 20M edges in a heap of 256 MB |
+
 ## Jobs
 
 | Mechanism | It assumes that | Made sure of by |

@@ -119,6 +119,31 @@ class DataTest extends InShell {
   }
 
   @Test
+  void anOfflineImportStartsAClusterOnceItsFilesKeepItsConstraints() throws Exception {
+    write("trucks.csv", 4, i -> i == 0 ? "id,plate" : i + ",P" + Math.min(i, 2));
+    write("tows.jsonl", 1, _ -> quoted("{'do':[{'link':[['Truck',1],'TOWS',['Truck',3]]}]}"));
+    Object[] command = {
+      "import",
+      "--data=new/voter-1",
+      "--nodes=Truck=trucks.csv",
+      "--constraint=CREATE CONSTRAINT plates FOR (t:Truck) REQUIRE t.plate IS UNIQUE",
+      "tows.jsonl"
+    };
+    var refused = shell.abreast(command).awaitOutput("trucks.csv, line 3; trucks.csv, line 4");
+    assertThat(refused.exitCode()).isEqualTo(3);
+
+    write("trucks.csv", 4, i -> i == 0 ? "id,plate" : i + ",P" + i);
+    assertThat(shell.abreast(command).result()).contains("3 vertices and 1 edges");
+    assertThat(shell.abreast(command).awaitOutput("an empty folder").exitCode()).isEqualTo(1);
+
+    startCluster("new", 2);
+    assertThat(rows(port(1), "MATCH (a)-[:TOWS]->(b) RETURN a.plate, b.plate"))
+        .isEqualTo(quoted("[['P1','P3']]"));
+    String twin = quoted("{'do':[{'put':['Truck',4],'set':{'plate':'P1'}}]}");
+    assertThat(shell.abreast("commit", url, twin).awaitOutput("plates").exitCode()).isEqualTo(3);
+  }
+
+  @Test
   void backupsAndExportsHoldOneRevisionAndAreRestored() throws Exception {
     var cluster = shell.cluster(port, "--replicas", 1);
     write("accounts.csv", ACCOUNTS + 1, i -> i == 0 ? "id,balance" : i + ",100");

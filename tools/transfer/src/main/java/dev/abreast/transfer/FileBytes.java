@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -18,11 +19,14 @@ final class FileBytes {
 
   private final Path path;
 
-  /** For each block, the checksum of the file up to its end. The last one is short, or empty. */
+  /**
+   * For each block that has been read, the checksum of the file up to its end. The file's last
+   * block is short, or empty.
+   */
   private final IntList sums = new IntArrayList();
 
-  private long size;
-  private long reached;
+  private final long size;
+  private volatile long reached;
 
   FileBytes(Path path) throws IOException {
     if (Files.exists(path) && !Files.isRegularFile(path)) {
@@ -30,20 +34,21 @@ final class FileBytes {
           path + " is not a regular file: an import reads its input twice");
     }
     this.path = path;
-    try (InputStream in = Files.newInputStream(path)) {
-      CRC32C sum = new CRC32C();
-      byte[] block = new byte[BLOCK_BYTES];
-      for (int count = BLOCK_BYTES; count == BLOCK_BYTES; size += count) {
-        count = in.readNBytes(block, 0, BLOCK_BYTES);
-        sum.update(block, 0, count);
-        sums.add((int) sum.getValue());
-      }
-    }
+    size = Files.size(path);
   }
 
-  /** Stands for the bytes. */
-  String fingerprint() {
+  /** Stands for the bytes. It reads the file, unless that has been done. */
+  String fingerprint() throws IOException {
+    if (sums.size() < blockCount()) {
+      try (InputStream in = open()) {
+        in.transferTo(OutputStream.nullOutputStream());
+      }
+    }
     return size + ":" + Integer.toUnsignedLong(sums.getInt(sums.size() - 1));
+  }
+
+  private long blockCount() {
+    return size / BLOCK_BYTES + 1;
   }
 
   /** How far the latest reading has come, from 0 to 1. */
@@ -91,11 +96,14 @@ final class FileBytes {
     }
 
     private void fill() throws IOException {
-      if (compared.available() > 0 || blocks == sums.size()) {
+      if (compared.available() > 0 || blocks == blockCount()) {
         return;
       }
       int count = file.readNBytes(block, 0, BLOCK_BYTES);
       sum.update(block, 0, count);
+      if (blocks == sums.size()) {
+        sums.add((int) sum.getValue());
+      }
       if (count != Math.min(uncompared, BLOCK_BYTES)
           || (int) sum.getValue() != sums.getInt(blocks)) {
         throw new IOException(

@@ -14,8 +14,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Reads a file of JSON Lines in chunks. Only one thread can inflate it, so that thread does nothing
- * for each character or line, and others decode and split the text.
+ * Reads a file of JSON Lines in chunks. Only one thread can inflate it, so one does nothing else.
+ * The caller's does nothing for each character or line, and others decode and split the text.
  */
 final class LineChunks {
   private static final int CHUNK_BYTES = 256 << 10;
@@ -44,7 +44,9 @@ final class LineChunks {
       throws IOException {
     var splitting = new InOrder<>(pool, new LineChunks(onMark, out)::number);
     file.readBytes(in -> {
-      cut(in, splitting);
+      try (var inflated = new ReadAhead(in)) {
+        cut(inflated, splitting);
+      }
       splitting.finish();
     });
   }
