@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -201,10 +202,11 @@ final class ImportCommand implements Callable<Integer> {
   }
 
   private void loadInto(Path path, Import.Input input, long startNanos) throws IOException {
+    Consumer<String> report = System.err::println;
     boolean wasCutShort = DataFolder.isRestoring(path);
     try (DataFolder folder = DataFolder.openForRestore(ClusterFiles.requireNodeFolder(path));
         Closeable _ = folder::returnToOwner;
-        var job = new OfflineImport(path, System.err::println)) {
+        var job = new OfflineImport(path, report)) {
       OfflineImport.Result graph;
       try {
         graph = job.build(input, constraints, System.out::println);

@@ -19,7 +19,13 @@ final class InOrder<T> {
             ForkJoinPool.commonPool(), Math.min(8, Runtime.getRuntime().availableProcessors()));
   }
 
-  private final Queue<CompletableFuture<T>> running = new ArrayDeque<>();
+  /** Text takes up to some twenty times its length once it is parsed. */
+  private static final long MOST_CHARS_AHEAD = Runtime.getRuntime().maxMemory() / 128;
+
+  private record Task<T>(long chars, CompletableFuture<T> result) {}
+
+  private final Queue<Task<T>> running = new ArrayDeque<>();
+  private long charsAhead;
   private final Pool pool;
   private final Consumer<T> out;
 
@@ -34,8 +40,14 @@ final class InOrder<T> {
   }
 
   void submit(Supplier<T> task) {
-    running.add(CompletableFuture.supplyAsync(task, pool.threads()));
-    if (running.size() > pool.ahead()) {
+    submit(0, task);
+  }
+
+  /** The same for a task that holds this much text. */
+  void submit(long chars, Supplier<T> task) {
+    running.add(new Task<>(chars, CompletableFuture.supplyAsync(task, pool.threads())));
+    charsAhead += chars;
+    while (running.size() > pool.ahead() || charsAhead > MOST_CHARS_AHEAD) {
       handOnOldest();
     }
   }
@@ -47,9 +59,11 @@ final class InOrder<T> {
   }
 
   private void handOnOldest() {
+    Task<T> oldest = running.remove();
+    charsAhead -= oldest.chars();
     T result;
     try {
-      result = running.remove().join();
+      result = oldest.result().join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

@@ -20,15 +20,19 @@ import java.util.stream.IntStream;
 final class LineChunks {
   private static final int CHUNK_BYTES = 256 << 10;
 
-  /** Consecutive lines, of which none is one of the {@link ExportMarks}. */
-  record Chunk(long firstNumber, List<String> lines) {}
+  /**
+   * Consecutive lines, of which none is one of the {@link ExportMarks}.
+   *
+   * @param chars at least their length together
+   */
+  record Chunk(long firstNumber, List<String> lines, int chars) {}
 
   interface OnMark {
     void take(long number, String mark);
   }
 
   /** Lines, and the indexes of the marks among them. */
-  private record Split(List<String> lines, List<Integer> marks) {}
+  private record Split(List<String> lines, int chars, List<Integer> marks) {}
 
   private final OnMark onMark;
   private final Consumer<Chunk> out;
@@ -61,7 +65,7 @@ final class LineChunks {
       byte[] bytes = buffer;
       if (end > 0) {
         boolean startsFile = isFirst;
-        splitting.submit(() -> split(decode(bytes, end), startsFile));
+        splitting.submit(end, () -> split(decode(bytes, end), startsFile));
         isFirst = false;
       }
       if (isLast) {
@@ -98,6 +102,7 @@ final class LineChunks {
             startsFile && text.charAt(0) == TextFile.BYTE_ORDER_MARK ? text.substring(1) : text);
     return new Split(
         lines,
+        text.length(),
         IntStream.range(0, lines.size())
             .filter(index -> ExportMarks.isMark(lines.get(index)))
             .boxed()
@@ -122,11 +127,11 @@ final class LineChunks {
     List<String> lines = split.lines();
     int from = 0;
     for (int mark : split.marks()) {
-      out.accept(new Chunk(nextNumber + from, lines.subList(from, mark)));
+      out.accept(new Chunk(nextNumber + from, lines.subList(from, mark), split.chars()));
       onMark.take(nextNumber + mark, lines.get(mark));
       from = mark + 1;
     }
-    out.accept(new Chunk(nextNumber + from, lines.subList(from, lines.size())));
+    out.accept(new Chunk(nextNumber + from, lines.subList(from, lines.size()), split.chars()));
     nextNumber += lines.size();
   }
 }
