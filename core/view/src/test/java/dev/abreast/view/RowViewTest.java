@@ -158,6 +158,17 @@ final class RowViewTest {
   }
 
   @Test
+  void itsSieveSurvivesTheLossOfAVertexOfItsHead() {
+    write("UNWIND range(0, 9) AS i MATCH (d:Desk {id: i}) CREATE (:User {id: i})-[:AT]->(d)");
+    Watched watched =
+        watch("MATCH (u:User {id: 1})-[:AT]->(:Desk)-[:OWNS]->(l) WHERE l.kg > u.id RETURN l.id");
+    write(
+        "MATCH (u:User {id: 1}), (d:Desk {id: 1}) DETACH DELETE u CREATE (d)-[:OWNS]->(:Load {id: -1})");
+    assertThat(check(watched).rowCount()).isZero();
+    assertThat(isHandedOver(watched)).isFalse();
+  }
+
+  @Test
   void aFirstSecondLabelHasItStartOverAndFollowThatLabel() {
     Watched watched = watch(LIST);
     write(

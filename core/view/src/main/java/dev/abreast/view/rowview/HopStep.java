@@ -152,9 +152,9 @@ final class HopStep extends Step {
   private boolean isUsed(RowFrame frame, long candidate) {
     for (int slot : earlier) {
       Object other = requireNonNull(frame.slots[slot]);
-      if (other instanceof FoundEdge one
-          ? one.edge == candidate
-          : ((List<?>) other).contains(new FoundEdge(frame, candidate, lists))) {
+      if ((other instanceof FoundEdge one && one.edge == candidate)
+          || (other instanceof List<?> chain
+              && chain.contains(new FoundEdge(frame, candidate, lists)))) {
         return true;
       }
     }

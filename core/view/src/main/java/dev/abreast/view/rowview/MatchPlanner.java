@@ -134,7 +134,8 @@ final class MatchPlanner {
     if (!(side instanceof Expr.Property(Variable variable, String name))
         || !name.equals(Entities.ID)
         || !pending.contains(variable)
-        || !(nodes.get(variable) instanceof PatternVertex node && node.label() != null)
+        || !nodes.containsKey(variable)
+        || nodes.get(variable).label() == null
         || !Collections.disjoint(inputs, pending)
         || (Forms.isCostly(id) && !mayTest(condition))
         || (!inputs.isEmpty() && !mayTest(condition))
@@ -142,6 +143,7 @@ final class MatchPlanner {
         || (isList && hops.stream().anyMatch(this::canFollow))) {
       return false;
     }
+    PatternVertex node = nodes.get(variable);
     boolean isConstant = inputs.isEmpty() && !Forms.isCostly(id);
     boolean isFixed = isConstant || !planner.hasDriver();
     Term term = planner.terms.compile(id);

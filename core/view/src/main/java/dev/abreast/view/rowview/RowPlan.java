@@ -154,9 +154,9 @@ public final class RowPlan {
     return moves.equals(other.moves)
         && unseen.size() == other.unseen.size()
         && List.of(relays).equals(List.of(other.relays))
-        && (totals == null || other.totals == null
-            ? totals == null && other.totals == null
-            : totals.plan.isAlike(other.totals.plan));
+        && (totals == null
+            ? other.totals == null
+            : (other.totals != null && totals.plan.isAlike(other.totals.plan)));
   }
 
   /** A line for people to read. */

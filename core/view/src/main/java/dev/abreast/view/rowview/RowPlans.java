@@ -10,6 +10,7 @@ import dev.abreast.view.plan.Statistics;
 import dev.abreast.view.rewrite.Rewritten;
 import dev.abreast.view.terms.PlanningWork;
 import dev.abreast.view.terms.ViewLimits;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the row plan of one query, if it has any. */
@@ -36,7 +37,7 @@ public final class RowPlans {
     try {
       return Parts.of(query.tree()).count() > MOST_PARTS
           ? null
-          : PlanningWork.<@Nullable RowPlan>counted(this::wholeOrInTwo);
+          : PlanningWork.counted(() -> Optional.ofNullable(wholeOrInTwo())).orElse(null);
     } catch (AbreastException refused) {
       if (refused.code() != ErrorCode.TOO_LARGE) {
         throw refused;

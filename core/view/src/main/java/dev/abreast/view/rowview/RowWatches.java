@@ -66,6 +66,7 @@ class RowWatches implements ReadSet.Listener {
   }
 
   /** Takes a frame's reads in the place of those of some units, or if that is null, of all. */
+  @SuppressWarnings("ReferenceEquality") // A set that stays is the same array.
   final void replaceReads(@Nullable IntArrayList units, RowFrame frame) {
     LongArrayList fresh = frame.reads;
     fresh.addElements(fresh.size(), frame.fixedReads.elements(), 0, frame.fixedReads.size());

@@ -54,7 +54,8 @@ final class Terms {
   static Term id(Term subject) {
     return frame -> {
       Object owner = subject.eval(frame);
-      return owner instanceof FoundVertex vertex
+      // A sieve may come to a source's vertex at a revision that lacks it.
+      return owner instanceof FoundVertex vertex && vertex.isThere()
           ? frame.records.id(vertex.record())
           : Entities.property(owner, Entities.ID, frame);
     };

@@ -1,6 +1,7 @@
 package dev.abreast.view.rowview;
 
 import dev.abreast.cypher.value.QueryError;
+import dev.abreast.model.AbreastException;
 import dev.abreast.view.watch.Event;
 import dev.abreast.view.watch.Sieve;
 import java.util.Arrays;
@@ -67,7 +68,8 @@ final class UnitSieve implements Sieve.Test {
     boolean passes;
     try {
       passes = allowance <= 0 || differs(event);
-    } catch (HandOver | QueryError inDoubt) {
+    } catch (HandOver | QueryError | AbreastException inDoubt) {
+      // The handles in the sources may be of a revision that has left history.
       passes = true;
     }
     plan.sieveYield.count(passes);
