@@ -8,6 +8,7 @@ public final class Slots {
    * For each element of {@code next}, a slot of {@code old} that holds that very object, or -1. No
    * slot is given twice. It takes one pass if few are new, and the others have kept their order.
    */
+  @SuppressWarnings("ReferenceEquality") // Comparing more would read them.
   public static <T> int[] match(T[] next, T[] old) {
     int[] slots = new int[next.length];
     boolean[] isTaken = new boolean[old.length];
