@@ -66,6 +66,8 @@ final class RankedExpansion implements Pattern.Step {
         outgoing,
         edge -> {
           Vertex far = outgoing ? edge.to() : edge.from();
+          // The price of a listing has room for the key, since it needs no sort.
+          matcher.run.budget.charge(columns.length - 1L);
           for (int i = 0; i < columns.length; i++) {
             Object value = reader.startOf(columns[i].isOfEdge() ? edge : far, columns[i].name());
             summaries[i].add(value);

@@ -372,9 +372,8 @@ final class Reader implements GraphReader {
     return current(scanned);
   }
 
-  /** As {@link Data#startOf}, for a vertex or an edge of a scan. */
+  /** As {@link Data#startOf}, for a vertex or an edge of a scan. The caller pays. */
   @Nullable Object startOf(Entity entity, String name) {
-    budget.charge(1);
     return entity instanceof Vertex vertex && name.equals(Entities.ID)
         ? vertex.id().id()
         : data.startOf(entity, name);
