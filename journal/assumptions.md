@@ -92,6 +92,15 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | A group that changes in place | it is then as a new group on the same views | `Group.forgetCuts`, and the modifies of `RandomScheduleTest` and the simulation, against the oracle |
 | [Readings of a hub's changed edges](changed-edges-of-hubs.md) | one holds at every revision from the edge's last change on | `HubsTest`, at random recent revisions, and the shrunk property tests. They count towards the limit on copies |
 
+## Deciding commits
+
+| Mechanism | It assumes that | Made sure of by |
+| --- | --- | --- |
+| [A ranked hop](ranked-hops.md) | the rows that it leaves out come later in the order, and would not fail | ranks that never go against the order, and the checks of `Ranking` on each listing. `RankedHopsTest` compares it with level 6. Its list counts against the commit's memory |
+| | only the columns that it has read can bring one of those rows forward | `RacingListingsTest` and `ReadSetTest` |
+| `PlainParameters` | it reads a text as the parser does, or not at all | `PlainParametersTest`, on whole, cut and damaged texts. It keeps nothing |
+| [A backup of a stalled run](stalled-deciders.md) | the stalled worker writes nothing that the backup or the settling thread relies on | a new `Attempt` for it, in `SequencerTest` and `RacingListingsTest`. The threshold is 3 when shrunk |
+
 ## The archive
 
 | Mechanism | It assumes that | Made sure of by |
