@@ -213,6 +213,7 @@ final class MatchPlanner {
     Variable far = isFromLeft ? hop.right() : hop.left();
     double fanOut = closes(hop) && hop.length() == null ? 1 : fanOut(hop, isFromLeft);
     if (!closes(hop) && hop.length() == null && planner.suitsAsDriver(fanOut)) {
+      planner.endHead(fanOut);
       drive(hop, isFromLeft, near, far);
     } else {
       boolean closes = closes(hop);
@@ -269,10 +270,9 @@ final class MatchPlanner {
     planner.add(step);
   }
 
-  /** Ends the head. Each unit begins by going from its driver back to the sources. */
+  /** Each unit begins by going from its driver back to the sources. */
   private void drive(Hop hop, boolean isFromLeft, Variable near, Variable far) {
     var legs = new Legs(hop, isFromLeft);
-    planner.endHead();
     Site lists = scope.newSite(false, Keys.EXISTENCE);
     report(lists, null, List.of());
     Site vertices = scope.newSite(false, 0);

@@ -32,6 +32,7 @@ final class RowPlanner {
   static final int LISTED_IDS = 8;
 
   private static final int MOST_SOURCES = 16;
+  private static final int MOST_EXPECTED_DRIVERS = 2048;
 
   /** The operators follow a change to a larger unit, or head, more cheaply. */
   private static final int MOST_EXPECTED_WORK = 128;
@@ -222,7 +223,9 @@ final class RowPlanner {
     return driver == null && depth == 0 && fanOut >= driverDegree;
   }
 
-  void endHead() {
+  void endHead(double fanOut) {
+    // Degrees are skewed, so many views stay within the limit where the typical one doesn't.
+    HandOver.unless(rows * fanOut <= MOST_EXPECTED_DRIVERS, "many drivers");
     headSteps = steps;
     headWidth = scope.width;
     scope.read = new BitSet();
