@@ -26,6 +26,9 @@ public final class RowState extends RowWatches {
   private static final int PREFETCHED = 32;
   private static final int TOUCH = 3;
 
+  /** What opening a frame and editing the arrays take, which no step counts. */
+  private static final int WORK_OF_SLICE = 8;
+
   // A view has a credit, in verdicts of its sieve. One that spends it on changes which don't show
   // goes to the operators, which index their conditions, and know the bound of a ranking.
   private static final int COST_OF_ADVANCE = 8;
@@ -155,7 +158,7 @@ public final class RowState extends RowWatches {
     } catch (QueryError error) {
       throw new HandOver("an error");
     } finally {
-      work += frame.work;
+      work += frame.work + WORK_OF_SLICE;
       advance.work += frame.work;
     }
     progress = null;
