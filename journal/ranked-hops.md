@@ -35,6 +35,9 @@ The builds took turns in one JVM, 1,600 commits at a time, on one thread with 25
 | ranked hops | 52.9 | 27.3 | has no such statement |
 | and plain parameters are read without a parser, and a worker weighs its own changes | 48.7 | 26.8 | 18.3 |
 
+A second run, on a busier host, added two changes. A scan reads an outgoing edge's properties where its cursor stands, and the settling thread fetches the buckets of a guard's keys together.
+The inboxes then took 37.4 µs before, 33.8 at the table's last row, and 30.1 with those. Bookings took 26.5 and 23.3.
+
 We wrote the inboxes for this trial. Each user has 25 notes, and 60% of the commits drop the oldest or mark the two most urgent. Their gain is small, since the lists are short and the rows that were left out had cheap tests.
 In the control room, so few commits now conflict that the forecast stays off. The settling thread then runs 0.7% of them again, against 0.03%.
 
@@ -51,7 +54,8 @@ One voter and the generator then shared four cores, with 2.5M edges, names and T
 | the `ack` median at 200 a second, in ms | 3.4 | 3.2 |
 | the peak of bookings sent as text, without TLS | 29,946 and 21,990 | 25,646 and 25,905 |
 
-The runs of bookings lasted seven seconds, and show only their noise.
+The runs of bookings lasted seven seconds, and show only their noise. In one warm process with three deciders and a log that only waits, bookings peaked at 64,696 and 67,345 a second before, and 79,974 and 81,450 after.
+Applying, which we had not changed, was also a sixth quicker in those two runs, so some of that may be the host.
 
 ## The floor
 
