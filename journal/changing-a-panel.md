@@ -46,6 +46,19 @@ We replayed the control room's 20M edges on one thread, with 1,500 consoles, 1,0
 
 One thread pays for no hand-off, so it shows none of that gain. The second turn takes back what the coordinator saves. We did not time the changes one by one, nor the order of plans on a node that was short of room for them.
 
+We also ran one real voter at an eighth of the size, with tokens and TLS, on four cores with the generator. These are single runs, of the same two builds. With one node nearly every view exists already, so they show the rest alone.
+
+| Samples in 12 s | Control room, before | After | Arena, before | After |
+| --- | ---: | ---: | ---: | ---: |
+| The slow lane, without the generator's reads | 537 | 102 | 792 | 187 |
+| The sockets' threads, for modifies and openings | 232 | 241 | 320 | 395 |
+| The coordinator, for starts, ends and open cuts | 175 | 60 | 210 | 91 |
+| All three | 944 | 403 | 1,322 | 673 |
+| 5,000 consoles connect to the cold node, s | 17.3 | 14.7 | 17.6 | 14.0 |
+
+Connecting there is probably bound by compiling, and the control room was overloaded in both runs.
+At full size, with row views and other work as well, one run had the control room's slow lanes at 0.94 cores, and all 40,000 connected in 7.8 s. **The help desk's still took 4.5 cores, and 22 s.**
+
 ## What failed
 
 **Letting a dear view outlast more changes while it is unused.** One goes after 16 changes, whatever it cost. We allowed one for each 32 units of its first evaluation, and had panels come back after 4 s on average.
