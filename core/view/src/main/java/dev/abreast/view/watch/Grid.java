@@ -94,45 +94,72 @@ final class Grid {
       cells.values().forEach(cell -> cell.search(probe, after, before, Holding.EITHER));
       return;
     }
-    if (scales.length > STRIDE) {
-      readAhead(after == null ? before : after);
-    }
-    for (int at = 0; at < scales.length; at += STRIDE) {
-      Boxes now = cellAt(at, after);
-      Boxes old = cellAt(at, before);
-      if (now != null && now.equals(old)) {
-        now.search(probe, after, before, Holding.EITHER);
-        continue;
-      }
-      if (now != null) {
-        now.search(probe, after, before, Holding.AFTER);
-      }
-      if (old != null) {
-        old.search(probe, after, before, Holding.ONLY_BEFORE);
-      }
-    }
-  }
-
-  private void readAhead(@Nullable Point point) {
+    long[] keys = probe.cellKeys(2 * scales.length / STRIDE);
+    int count = listCells(after, before, keys);
+    count = keepFilled(keys, count);
     long read = 0;
-    for (int at = 0; at < scales.length; at += STRIDE) {
-      Boxes cell = cellAt(at, point);
+    for (int i = 0; i < count; i += 2) {
+      Boxes cell = cells.get(keys[i]);
       read += cell == null ? 0 : cell.readAhead();
     }
     ReadAhead.keep(read);
+    for (int i = 0; i < count; i += 2) {
+      if (keys[i] == keys[i + 1]) {
+        search(keys[i], probe, after, before, Holding.EITHER);
+      } else {
+        search(keys[i], probe, after, before, Holding.AFTER);
+        search(keys[i + 1], probe, after, before, Holding.ONLY_BEFORE);
+      }
+    }
   }
 
-  private @Nullable Boxes cellAt(int at, @Nullable Point point) {
-    if (point == null
-        || point.x() < scales[at + BOUNDS]
-        || point.x() > scales[at + BOUNDS + 1]
-        || point.y() < scales[at + BOUNDS + 2]
-        || point.y() > scales[at + BOUNDS + 3]) {
-      return null;
+  private void search(
+      long key, Probe probe, @Nullable Point after, @Nullable Point before, Holding wanted) {
+    Boxes cell = cells.get(key);
+    if (cell != null) {
+      cell.search(probe, after, before, wanted);
     }
-    int scale = (int) scales[at];
-    long key = key(scale, point.x() >> (scale >> Byte.SIZE), point.y() >> (byte) scale);
-    return filled.mayHave(key) ? cells.get(key) : null;
+  }
+
+  /** Writes the keys of both points' cells for each scale that has boxes around either. */
+  private int listCells(@Nullable Point after, @Nullable Point before, long[] keys) {
+    Point one = after == null ? before : after;
+    Point other = before == null ? after : before;
+    if (one == null || other == null) {
+      return 0;
+    }
+    long left = Math.min(one.x(), other.x());
+    long right = Math.max(one.x(), other.x());
+    long top = Math.min(one.y(), other.y());
+    long bottom = Math.max(one.y(), other.y());
+    int count = 0;
+    for (int at = 0; at < scales.length; at += STRIDE) {
+      if (scales[at + BOUNDS] <= right
+          && left <= scales[at + BOUNDS + 1]
+          && scales[at + BOUNDS + 2] <= bottom
+          && top <= scales[at + BOUNDS + 3]) {
+        keys[count++] = keyOf((int) scales[at], one);
+        keys[count++] = keyOf((int) scales[at], other);
+      }
+    }
+    return count;
+  }
+
+  /** Drops the pairs of keys that surely have no cell. Its loads wait for no branch. */
+  private int keepFilled(long[] keys, int count) {
+    int kept = 0;
+    for (int i = 0; i < count; i += 2) {
+      long one = keys[i];
+      long other = keys[i + 1];
+      keys[kept] = one;
+      keys[kept + 1] = other;
+      kept += 2 * (filled.bitOf(one) | filled.bitOf(other));
+    }
+    return kept;
+  }
+
+  private static long keyOf(int scale, Point point) {
+    return key(scale, point.x() >> (scale >> Byte.SIZE), point.y() >> (byte) scale);
   }
 
   /** Where the scale of a box is. A new one has no boxes and empty bounds. */

@@ -34,13 +34,14 @@ final class KeyFilter {
     return fresh;
   }
 
-  boolean mayHave(long key) {
+  /** 1 if the set may have a key, and else 0. */
+  int bitOf(long key) {
     long hash = HashCommon.mix(key);
-    return (words[wordOf(hash)] & (1L << hash)) != 0;
+    return (int) (words[wordOf(hash)] >>> hash) & 1;
   }
 
   private void add(long key) {
-    room -= mayHave(key) ? 0 : 1;
+    room -= 1 - bitOf(key);
     long hash = HashCommon.mix(key);
     words[wordOf(hash)] |= 1L << hash;
   }
