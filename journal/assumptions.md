@@ -17,6 +17,7 @@ The rest follow from the tree that is planned, which no later pass changes.
 | | its plan knows where each label can be | `RowPlanning.isRightFor`, before each advance |
 | A row view's sieves | a unit that stays the same reads nothing new | `UnitSieve` compares the reads too. `VertexSieve` covers only the reads that were compiled as its own uses |
 | Region | the lookup itself rejects what lies outside | taking it only from the finished step's tests and screen |
+| [Boxes](filing-regions.md) | a box's gate and its scale's bounds turn away only what lies outside it | `WatchIndexTest` against a plain list, and the shrunk property tests. A box takes 72 bytes in each of up to four cells, and a list shrinks once it is a quarter full |
 | Region of `sortsAfter` | ranks follow `ORDER BY` across all types, and an index holds the vertices that lack the property | the random queries of `TermQueries`, against the oracle |
 | Search by several words | the lookup itself tests for all of them | `isTestedByLookup`, once the step has its tests |
 | Indexes prefixed by a policy's key | the key alone decides what is visible | `PolicyKey.deciding`, and `Holdback.findsOnlyVisible` at the seek itself |
@@ -78,6 +79,7 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | --- | --- | --- |
 | [Serving from level 10](serving-from-level-ten.md) | no voter is admitted without the status of those that admit it | `AdmissionTest`, for rounds, barriers and stop tokens |
 | | every client's commit passes a feed's route | `OldLevelTest` |
+| [One thread on crowded cores](crowded-cores.md) | no answer depends on the thread that advances a view | `RandomScheduleTest` and `RandomSharingTest` switch it at their ticks. It keeps nothing |
 | `VoterFolderCheck` | a leader's summary counts only voters that run and are ready | `FormerVoterTest`. It keeps one address on disk |
 | [Idle memory for the heap](idle-memory.md) | memory that is unused now can be spared, and the graph's limit leaves room for the whole heap | `HeapTest`, with and without idle memory. It stays within the heap's limit |
 | [A rarer `alive`](socket-budget.md#a-rarer-alive) | only a client that has offered to wait gets it, and none just after a request | `IdleTimersTest`, `SessionTest` and a protocol case. It keeps 8 bytes for each connection |
