@@ -18,6 +18,7 @@ The rest follow from the tree that is planned, which no later pass changes.
 | A row view's sieves | a unit that stays the same reads nothing new | `UnitSieve` compares the reads too. `VertexSieve` covers only the reads that were compiled as its own uses |
 | Region | the lookup itself rejects what lies outside | taking it only from the finished step's tests and screen |
 | [Boxes](filing-regions.md) | a box's gate and its scale's bounds turn away only what lies outside it | `WatchIndexTest` against a plain list, and the shrunk property tests. A box takes 72 bytes in each of up to four cells, and a list shrinks once it is a quarter full |
+| [No search for useless leeway](useless-leeway.md) | nothing, since a view without leeway is woken for every change | `LeewayTest`. A view keeps its parts' earlier results until its advance ends |
 | Region of `sortsAfter` | ranks follow `ORDER BY` across all types, and an index holds the vertices that lack the property | the random queries of `TermQueries`, against the oracle |
 | Search by several words | the lookup itself tests for all of them | `isTestedByLookup`, once the step has its tests |
 | Indexes prefixed by a policy's key | the key alone decides what is visible | `PolicyKey.deciding`, and `Holdback.findsOnlyVisible` at the seek itself |

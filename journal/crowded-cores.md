@@ -28,7 +28,7 @@ CPU is that of the engine's threads and the lane, in µs a commit. Latency runs 
 
 ## What we built
 
-One thread saves 8 to 17% and costs about a millisecond, so it is right only when cores are short. Once more than half of the node's cores are in use, by any program,
+One thread saves 8 to 23% and costs up to two milliseconds, so it is right only when cores are short. Once more than half of the node's cores are in use, by any program,
 the coordinator advances and encodes a batch of up to 8,000 units itself, and half that much of a larger one. Routing calls a quarter as many helpers.
 While a burst waits, the coordinator lends as before, since the burst needs its time. A node with idle cores does exactly what it did.
 
@@ -37,6 +37,7 @@ The node's own effort would not do as the signal. Four nodes on one machine each
 ## What failed, and wrong guesses
 
 - We expected larger chunks to give the same gain, since the thread that lends a lone chunk also runs it. They gave 5%. A part of the rest is that batches grew, from 32 commits to about 40.
+- Routing the next batch only once the turn has ended, on the same thread, saved another 4% on the control room. It doubled the median, from 2.5 ms to 4.8, so we did not commit it.
 - For a while we chased thousands of views that seemed to start over for no reason. Our program had taken the answer to a subscription for its snapshot, and began its commits while most groups were still opening.
   That did show a real cost: while first evaluations queue, [looking up their new watches](routing.md#catching-up-with-new-watches) took a fifth of the arena's engine, all on the coordinator.
 

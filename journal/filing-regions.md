@@ -43,7 +43,7 @@ A quarter of what is left there is reading the vertex before and after, which th
 
 ## Wakes that change nothing
 
-**These were not cut.** With row views, on one node of the rig:
+**These were not cut,** though [some became much cheaper](useless-leeway.md). With row views, on one node of the rig:
 
 | Member | Advances a commit | In vain | Share of the engine | What it would take |
 | --- | ---: | ---: | ---: | --- |
