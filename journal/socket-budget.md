@@ -1,7 +1,7 @@
 # What the sockets cost with churn
 
 The socket threads took 4.7 cores on the control room's four nodes, and the budget is 3.5. These are shares of their time at full size, kernel included, on a cluster that had fallen behind and took about a third of its commits.
-The last column is an eighth of that load, on one voter that kept up, after the first two changes below.
+The last column is an eighth of that load, on one voter that kept up, with uncompressed certificates and an `alive` after 1.9 s.
 
 | Work | Full size, % | An eighth, % |
 | --- | ---: | ---: |
@@ -20,16 +20,17 @@ When the help desk's consoles were shed and came back, handshakes were two fifth
 ## A rarer `alive`
 
 Each `alive` costs a whole write, so only fewer of them help. An earlier trial sent them every 1.6 s to clients that still gave up at 2 s, and lost consoles.
-Now a client offers to wait longer, and the greeting says how long: 3 s, with an `alive` after 1.9. The second to spare for a late node is as it was, and other clients get what they did.
-Most consoles have a push within two seconds, so the saving is more than half. The two columns above differ in more than this change, but suggest a tenth of the sockets' time.
+Now a client offers to wait longer, and the greeting says how long: 2.5 s, with an `alive` after 1.4. The second to spare for a late node is as it was, and other clients get what they did.
+An idle console gets a third fewer, and one with pushes saves more. We didn't time these figures.
+
+We began with 3 s and 1.9. The two columns above differ in more than that, but suggest that it saved a tenth of the sockets' time. The simulation's clients made no offer, so its tests passed.
+When they did make one, consoles of a frozen zone had not all moved within the 3.5 s that `ZonesTest` allows. With 2.5 s they have, and the simulation now always makes the offer.
 
 Notices of lag come from the lane's own sweep, and don't depend on this. Two things do:
 
-- **A frozen node is noticed after 1.1 to 3 s, where it was 1.1 to 2.** The first consoles move as early as before, and a large crowd is bound by how fast the others take it.
-  We froze one of three voters on four overloaded cores. Its 497 consoles were all fresh after 5.2 s, and the worst had been stale for 4.2. We didn't try it at full size.
+- **A frozen node is noticed after 1.1 to 2.5 s, where it was 1.1 to 2.** The first consoles move as early as before, and a large crowd is bound by how fast the others take it.
+  With 3 s, we froze one of three voters on four overloaded cores. Its 497 consoles were all fresh after 5.2 s, and the worst had been stale for 4.2. We didn't try it at full size.
 - A client holds back a query that a node has worked on for half a second before it fell silent, and knows that only by the node's signs of life. So a silence that begins within half a second of a request is still a short one.
-
-A limit of 2.5 s would have cost about a tenth of a core more, by arithmetic.
 
 ## Handshakes
 

@@ -25,6 +25,9 @@ final class Watched {
   /** How long a node may take to say that a group is old. */
   private static final long NOTICE_MILLIS = 1200;
 
+  /** A node that keeps to its greeting is never silent for this long. */
+  private static final long SILENCE_MILLIS = 1700;
+
   /** Time alone moves a row within a second, by a commit that may wait as long. */
   private static final long THRESHOLD_MILLIS = 2500;
 
@@ -150,7 +153,7 @@ final class Watched {
                         members,
                         shown.members())),
         () -> name + " shows " + shown + " for " + members + ", but was pushed " + pushed);
-    boolean afterSilence = writtenMillis - heardMillis > NOTICE_MILLIS;
+    boolean afterSilence = writtenMillis - heardMillis > SILENCE_MILLIS;
     heardMillis = writtenMillis;
     if (!isLiveAt(0) || wasTrueBetween(writtenMillis - OLD_MILLIS, writtenMillis)) {
       oldSinceMillis = NEVER;

@@ -18,9 +18,9 @@ final class Silences {
   private static final int LONGEST_SWEEPS = 46;
 
   /** How long a patient client waits. It has as long as any other to spare for a late node. */
-  static final long PATIENT_MILLIS = 3000;
+  static final long PATIENT_MILLIS = 2500;
 
-  private static final int LONGEST_PATIENT_SWEEPS = 96;
+  private static final int LONGEST_PATIENT_SWEEPS = 71;
 
   /**
    * A silence that begins this soon after a request is never a long one. A client holds a query

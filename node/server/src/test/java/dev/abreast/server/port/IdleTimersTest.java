@@ -90,11 +90,11 @@ class IdleTimersTest implements SessionThread {
     timers.heardFromPatient(slot);
     sweepUntil(400);
     timers.spoke(slot);
-    sweepUntil(5500);
+    sweepUntil(5600);
     timers.heardFromPatient(slot);
     sweepUntil(9000);
 
-    assertThat(broken).containsExactly(1320L, 3240L, 5160L, 6420L, 8340L);
+    assertThat(broken).containsExactly(1320L, 2740L, 4160L, 5580L, 6520L, 7940L);
   }
 
   @Test
