@@ -4,7 +4,11 @@ import static dev.abreast.view.TenantWorld.link;
 import static dev.abreast.view.TenantWorld.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Forms;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.Change;
@@ -88,6 +92,8 @@ final class PermissionModelsTest {
           "(d:Doc)",
           "(d:Doc {team: $key})",
           "(d:Doc {owner: $auth.sub})",
+          "(d:Doc {open: true})",
+          "(:User {id: $key})-[:OWNS]->(d)-[:IN]->(f:Folder)",
           "(d:Doc {owner: $auth.sub, tenant: $auth.tenant})",
           "(d:Doc {tenant: $auth.tenant})-[:IN]->(f)",
           "(:Folder {id: $key})<-[:IN]-(d:Doc)",
@@ -108,18 +114,22 @@ final class PermissionModelsTest {
           ME + "<-[:BOSS*2..4]-()-[:OWNS]->(d)",
           "(d:Doc)-[:IN]->(f) WHERE (f)" + GRANT + " WITH d");
 
-  /** Each takes more work for a long list, and those that filter do so by an argument. */
+  /**
+   * Each takes more work for a long list, or fails for a hidden value. The first five take an
+   * argument.
+   */
   private static final List<String> ENDINGS =
       List.of(
           " WHERE size(d.tags + d.tags) >= $least RETURN d.kind, count(*), sum(d.n)",
           " WHERE d.n >= $least RETURN count(*), max(size(d.tags + d.tags))",
           " WHERE d.kind = $least RETURN d.id, size(d.tags + d.tags) ORDER BY d.n, d.id LIMIT 3",
           " WHERE d.kind = $least RETURN d.id, 6 / d.n",
+          " RETURN d.id, $least ORDER BY size(d.tags + d.tags) DESC, d.id LIMIT 1",
           " RETURN d.kind, count(DISTINCT d.n)",
           " RETURN d.id ORDER BY d.n DESC, d.id LIMIT 2");
 
   static LongStream seeds() {
-    return Seeds.of(24);
+    return Seeds.of(16);
   }
 
   @ParameterizedTest
@@ -153,14 +163,46 @@ final class PermissionModelsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void hiddenValuesChangeNoWork(long seed) {
-    try (var one = new World(seed);
-        var other = new World(seed)) {
+    assertSameWork(seed, World.drawPolicies(seed), PATTERNS);
+  }
+
+  /** Few seeds draw the policies under which these have to wait for the rest of their pattern. */
+  @Test
+  void aRowWaitsForWhatImpliesItsPolicy() {
+    for (long seed = 0; seed < 6; seed++) {
+      assertSameWork(
+          seed,
+          Map.of("Doc", TENANT + " AND (" + OWNER_OR_OPEN + ")"),
+          List.of("(d:Doc {open: true})"));
+      assertSameWork(
+          seed,
+          Map.of("Doc", IN_FOLDER, "Folder", "(this)" + GRANT),
+          List.of("(:User {id: $key})-[:OWNS]->(d)-[:IN]->(f:Folder)"));
+    }
+  }
+
+  /** An index prefixed by the tenant alone would hold the other users' private rows. */
+  @Test
+  void aConditionThatStandsForAnAlternativeCountsAsPartOfThePolicy() {
+    try (var world = new World(0, Map.of("Doc", TENANT + " AND (" + OWNER_OR_OPEN + ")"))) {
+      Member query = member("MATCH (d:Doc {open: true, kind: $least}) RETURN d.id", 0, 0);
+      Member confined = world.graph.definitions().policies().applyTo(query, Policies.Use.NAMED);
+      var match = (Clause.Match) Cypher.parse(confined).shape().clauses().getFirst();
+      assertThat(match.conditions()).noneMatch(Expr.Or.class::isInstance);
+      assertThat(match.barrier().policies()).hasSize(2).anyMatch(Forms::isFlag);
+    }
+  }
+
+  private static void assertSameWork(
+      long seed, Map<String, String> policies, List<String> patterns) {
+    try (var one = new World(seed, policies);
+        var other = new World(seed, policies)) {
       long user = seed % 4;
       one.rewriteHidden(user, Map.of("n", 1L, "kind", 0L, "tags", List.of()));
       other.rewriteHidden(
           user, Map.of("n", 0L, "kind", 1L, "tags", LongStream.range(0, 5000).boxed().toList()));
-      for (String pattern : PATTERNS) {
-        for (String ending : ENDINGS.subList(0, 4)) {
+      for (String pattern : patterns) {
+        for (String ending : ENDINGS.subList(0, 5)) {
           Member query = member("MATCH " + pattern + ending, user, one.random.nextInt(3));
           assertThat(other.work(query)).as(() -> one.describe(query)).isEqualTo(one.work(query));
         }
@@ -266,7 +308,7 @@ final class PermissionModelsTest {
     private long now;
 
     World(long seed) {
-      this(seed, drawPolicies(new Random(new Random(seed).nextLong())));
+      this(seed, drawPolicies(seed));
     }
 
     World(long seed, Map<String, String> visible) {
@@ -295,7 +337,8 @@ final class PermissionModelsTest {
       graph.apply(++now, List.of(CommitCodec.defining(policies, true)));
     }
 
-    private static Map<String, String> drawPolicies(Random random) {
+    static Map<String, String> drawPolicies(long seed) {
+      var random = new Random(new Random(seed).nextLong());
       Map<String, String> drawn = new HashMap<>();
       LABELS.forEach(label -> drawn.put(label, pick(MODELS.get(label), random)));
       return drawn;
