@@ -42,10 +42,10 @@ The parts by a policy's list of keys, and the folding of a key that the query pi
 | --- | ---: | ---: | --- |
 | control room | 147 | 153 | 8.3 and 9.8 |
 | CRM | 98 | 108 | 8.2 and 11.5 |
-HELPDESK
+| help desk | 203 | 351 | 29.7 and 52.0 |
 
-The advances for each commit were the same with and without policies in the first two. An eighth of the help desk's rig, with churn, used 2.4 cores with policies and 2.7 without, in one run each on a busy machine.
-So the difference in CPU is within that noise. **The help desk misses the aim in memory.**
+The advances for each commit were the same with and without policies in the first two, and 3.2 and 3.6 in the help desk. Its commits took 274 and 402 µs of upkeep, while applying them, which is the same work, took 41 and 52. An eighth of the help desk's rig, with churn, used 2.4 cores with policies and 2.7 without, in one run each on a busy machine.
+So the difference in CPU is within that noise. **The help desk misses the aim, with 1.7 times the memory, and probably in opening too.**
 
 ## The choices
 

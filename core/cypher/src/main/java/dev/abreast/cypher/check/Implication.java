@@ -254,9 +254,9 @@ final class Implication {
     Expr sought = spelledOut(condition, places);
     Expr turned =
         isThorough
-                && sought instanceof Expr.Binary(var operator, var left, var right)
+                && sought instanceof Expr.Binary(var operator, var one, var other)
                 && operator == BinaryOperator.EQUAL
-            ? new Expr.Binary(operator, right, left)
+            ? new Expr.Binary(operator, other, one)
             : sought;
     return patterns.stream()
         .flatMap(pattern -> pattern.conditions().stream())

@@ -98,7 +98,8 @@ record HubPermission(Expr test, List<Expr> settled, Clause.Match match) {
     if (policy instanceof Expr.Or(var alternatives)) {
       List<Expr> rests = new ArrayList<>();
       for (Expr alternative : alternatives) {
-        if (restOf(alternative, taken, hub) instanceof Expr rest) {
+        Expr rest = restOf(alternative, taken, hub);
+        if (rest != null) {
           rests.add(rest);
         }
       }

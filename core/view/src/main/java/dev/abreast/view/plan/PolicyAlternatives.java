@@ -60,15 +60,14 @@ final class PolicyAlternatives {
       return List.of();
     }
     List<Cut> cuts = new ArrayList<>();
-    if (HubPermission.of(match, facts, statistics) instanceof HubPermission permission
+    HubPermission permission = HubPermission.of(match, facts, statistics);
+    if (permission != null
         && finder.readsOwnClaim(new Expr.And(permission.settled()), permission.settled())) {
       cuts.add(finder.by(permission));
     }
     for (Expr policy : match.barrier().policies()) {
-      if (policy instanceof Expr.Or either
-          && !facts.canFailAsTest(policy)
-          && finder.between(either) instanceof Cut cut) {
-        cuts.add(cut);
+      if (policy instanceof Expr.Or either && !facts.canFailAsTest(policy)) {
+        Stream.ofNullable(finder.between(either)).forEach(cuts::add);
       }
     }
     return cuts;
