@@ -1,5 +1,6 @@
 package dev.abreast.graph;
 
+import dev.abreast.cypher.ast.KeyField;
 import dev.abreast.transaction.Data;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * What an index files the vertices of a label by. Fields on {@link Axis#HASH} find equal values,
  * and leave out a vertex that lacks any. One on {@link Axis#RANK} has every vertex in order, with
  * those that lack the property last. Fields on {@link Axis#GROUP} before that one, or before one of
- * {@linkplain Terms#areStarts starts}, keep an order for each set of their values. Any other two
- * find the vertices in a box.
+ * {@linkplain Terms#areStarts starts}, keep an order for each set of their values. Before any other
+ * on {@link Axis#HASH}, its term is a part of that set. Any other two find the vertices in a box.
  *
  * @param isOfEdges whether it files the edges of a type instead, which it does only by equal values
  */
@@ -22,11 +23,23 @@ public record IndexDefinition(Name label, List<Field> fields, boolean isOfEdges)
   /**
    * A property, or the id if that is null.
    *
-   * @param terms other than the value itself only on {@link Axis#HASH}, and in the last field
+   * @param terms other than the value itself only on {@link Axis#HASH} in the last field, or in one
+   *     field on {@link Axis#GROUP}
    */
   public record Field(@Nullable Name property, Axis axis, Terms terms) {
     public Field(@Nullable Name property, Axis axis) {
       this(property, axis, Terms.VALUE);
+    }
+
+    /** The one that groups a label's vertices by a {@link KeyField}. */
+    public static Field ofKey(String label, String key) {
+      String other = KeyField.labelIn(key);
+      return other != null
+          ? new Field(Name.of(OtherLabels.property(label, other)), Axis.GROUP)
+          : new Field(
+              Name.ofAny(KeyField.propertyIn(key)),
+              Axis.GROUP,
+              KeyField.isOfElements(key) ? Terms.ELEMENTS : Terms.VALUE);
     }
 
     public @Nullable Object read(Snapshot graph, int vertex) {
@@ -55,6 +68,16 @@ public record IndexDefinition(Name label, List<Field> fields, boolean isOfEdges)
     return fields.getLast().terms;
   }
 
+  /** Whether any field has other terms than its value, so that a vertex may have many entries. */
+  public boolean isOfTerms() {
+    for (int i = 0; i < fields.size(); i++) {
+      if (fields.get(i).terms != Terms.VALUE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The index of one field among the vertices that share a value of a key, such as a tenant. */
   public static IndexDefinition prefixed(Name label, Name key, Field field) {
     boolean isOrdered = field.axis != Axis.HASH || field.terms.areStarts();
@@ -73,7 +96,7 @@ public record IndexDefinition(Name label, List<Field> fields, boolean isOfEdges)
       return ofValues(label, Name.ofAny(index.property()));
     }
     List<Field> fields = new ArrayList<>();
-    index.groups().forEach(name -> fields.add(new Field(Name.ofAny(name), Axis.GROUP)));
+    index.groups().forEach(name -> fields.add(Field.ofKey(index.label(), name)));
     fields.add(new Field(index.isById() ? null : Name.ofAny(index.property()), Axis.RANK));
     return new IndexDefinition(label, List.copyOf(fields));
   }

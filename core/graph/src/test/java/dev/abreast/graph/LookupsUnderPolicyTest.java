@@ -47,7 +47,15 @@ final class LookupsUnderPolicyTest {
           "this.owner = $auth.sub OR this.public",
           "$auth.admin OR this.tenant = toLower($auth.tenant)",
           "this.tenant = $auth.tenant AND (this.owner = $auth.sub OR this.public = true)",
-          "this.tenant IN $auth.tenants AND this.deleted IS NULL");
+          "this.tenant IN $auth.tenants AND this.deleted IS NULL",
+          "$auth.sub IN this.readers",
+          "this.owner = $auth.sub OR any(name IN [$auth.sub, 7] WHERE name IN this.readers)");
+
+  private static final List<String> SECRETS =
+      List.of("this.owner = 'nobody'", "$auth.admin OR this.owner = 'ann'", "this.owner < 'b'");
+
+  private static final List<Object> CROWD =
+      LongStream.range(100, 400).<Object>mapToObj(Long::valueOf).toList();
 
   private static final List<String> OTHERS =
       List.of(PATH, "this.tenant = $auth.tenant AND " + PATH, "this.tenant <> 'acme'");
@@ -126,7 +134,8 @@ final class LookupsUnderPolicyTest {
     String filter =
         any(random, FILTERS) + (random.nextBoolean() ? "" : " AND " + any(random, FILTERS));
     String text = "MATCH (l:Load) WHERE %s RETURN l.id %s".formatted(filter, any(random, ENDS));
-    return under(any(random, random.nextInt(4) == 0 ? OTHERS : KEYED), text, params);
+    String policy = any(random, random.nextInt(4) == 0 ? OTHERS : KEYED);
+    return under(policy, any(random, SECRETS), text, params);
   }
 
   @Test
@@ -139,7 +148,7 @@ final class LookupsUnderPolicyTest {
         store.run(
             """
             MATCH (t:Team) UNWIND range(%d, %d) AS i
-            CREATE (:Load {id: i, ref: i, due: i, tenant: 'bolt', owner: 'ann'})-[:OF]->(t)
+            CREATE (:Load {id: i, ref: i, due: i, tenant: 'bolt', owner: 'ann', readers: ['ann']})-[:OF]->(t)
             """
                 .formatted(2000 * batch, 2000 * batch + 1999));
       }
@@ -152,13 +161,69 @@ final class LookupsUnderPolicyTest {
       }
       findsByReference(store, "true");
 
+      store.run("MATCH (l:Load {id: 9}) SET l:Secret");
+      for (String policy : List.of(KEYED.getFirst(), KEYED.get(3), KEYED.getLast(), "true")) {
+        findsByReference(store, policy);
+        assertThat(run(store, policy, "MATCH (l:Load {ref: 9}) RETURN l.id")).isEmpty();
+      }
+      seesItsOwnChanges(store);
+      seesPendingChanges(store);
+
       Commit byPath = commitOf(under(PATH, "MATCH (l:Load {ref: 5}) RETURN l.id", CLAIMS));
       assertThat(((Failure) store.commit(byPath)).code()).isEqualTo(ErrorCode.TOO_EXPENSIVE);
       makeReferencesUnique(store);
       OTHERS.forEach(policy -> findsByReference(store, policy));
-      store.run("MATCH (l:Load {id: 9}) SET l:Secret");
       findsByReference(store, KEYED.getFirst());
       assertThat(run(store, KEYED.getFirst(), "MATCH (l:Load {ref: 9}) RETURN l.id")).isEmpty();
+    }
+  }
+
+  /**
+   * A later statement of a commit finds a load in the groups that an earlier one has left it in.
+   */
+  private static void seesItsOwnChanges(Statements store) {
+    Member find =
+        under("$auth.sub IN this.readers", "MATCH (l:Load {ref: 20}) RETURN l.id", CLAIMS);
+    for (String change :
+        List.of(
+            "SET l.readers = ['bob']",
+            "SET l.readers = ['bob', 'ann']",
+            "SET l:Secret",
+            "REMOVE l:Secret",
+            "SET l.readers = range(0, 300)",
+            "SET l.readers = range(0, 300) + 'ann'")) {
+      var first = new Change.Cypher(new Member("MATCH (l:Load {id: 20}) " + change, Map.of()));
+      var both = new Commit(List.of(), List.of(first, new Change.Cypher(find)));
+      int expected = change.contains("ann") || change.startsWith("REMOVE") ? 1 : 0;
+      assertThat(((Committed) store.commit(both)).results().getLast().rows())
+          .as(change)
+          .hasSize(expected);
+      assertThat(Statements.column(store.commit(commitOf(find)))).as(change).hasSize(expected);
+    }
+  }
+
+  /** A statement is decided again if a commit just before it has shown or hidden its load. */
+  private static void seesPendingChanges(Statements store) {
+    String text = "MATCH (l:Load {ref: 21}) SET l.held = true RETURN l.id";
+    Commit find = commitOf(under("$auth.sub IN this.readers", text, CLAIMS));
+    List<Object> crowd = new ArrayList<>(CROWD);
+    crowd.add("ann");
+    Update hide = Update.setting(Map.of("readers", List.of("bob")));
+    List<Update> hidingAndShowing =
+        List.of(
+            hide,
+            Update.setting(Map.of("readers", crowd)),
+            hide,
+            Update.setting(Map.of("readers", List.of("cleo", "ann"))),
+            Update.NONE.addingLabels(List.of("Secret")),
+            new Update(Map.of(), Map.of(), false, false, Map.of("Secret", false)));
+    // The leader starts to follow an index when it first has to check a walk of it.
+    for (int i = 0; i < 2 * hidingAndShowing.size(); i++) {
+      Update update = hidingAndShowing.get(i % hidingAndShowing.size());
+      store.leader.submit(Commit.of(new Change.Put(new VertexId("Load", 21L), update)));
+      List<Outcome> answer = store.leader.submit(find);
+      store.leader.finish();
+      assertThat(Statements.column(answer.getFirst())).as("%s", update).hasSize(i % 2);
     }
   }
 
@@ -199,8 +264,13 @@ final class LookupsUnderPolicyTest {
   }
 
   private static Member under(String policy, String text, Map<String, Object> params) {
+    return under(policy, SECRETS.getFirst(), text, params);
+  }
+
+  private static Member under(
+      String policy, String ofSecrets, String text, Map<String, Object> params) {
     Map<String, String> labels =
-        Map.of("Load", policy, "Secret", "this.owner = 'nobody'", "Team", "true", "User", "true");
+        Map.of("Load", policy, "Secret", ofSecrets, "Team", "true", "User", "true");
     return new Policies(labels, Map.of("OF", "true"))
         .applyTo(new Member(text, params), Policies.Use.NAMED);
   }
@@ -236,10 +306,16 @@ final class LookupsUnderPolicyTest {
       for (long id = 0; id < LOADS; id++) {
         Object tenant = any(common, tenants);
         boolean isSecret = seed % 3 == 0 && common.nextInt(3) == 0;
-        Random random = isSecret || tenant.equals("acme") ? hidden : common;
+        boolean isOwn = !tenant.equals("acme") && common.nextBoolean();
+        Random random = (isSecret && !isOwn) || tenant.equals("acme") ? hidden : common;
         Map<String, Object> values = new HashMap<>();
         values.put("tenant", tenant);
-        values.put("owner", !tenant.equals("acme") && common.nextBoolean() ? "ann" : "bob");
+        values.put("owner", isOwn ? "ann" : "bob");
+        List<Object> readers = new ArrayList<>(common.nextInt(20) == 0 ? CROWD : List.of("bob"));
+        if (!tenant.equals("acme")) {
+          readers.addAll(any(common, List.of(List.of(), List.of("ann"), List.of("ann", 7.0))));
+        }
+        values.put("readers", readers);
         values.put("public", !tenant.equals("acme") && common.nextBoolean());
         values.put("deleted", common.nextInt(9) == 0 ? 1L : null);
         values.put("ref", seed % 2 == 0 ? random.nextLong(2 * LOADS) : 2 * id + random.nextLong(2));

@@ -122,7 +122,8 @@ public interface Data {
    * Finds the vertices of a label by the value of a property.
    *
    * @param isOrdered whether it has all of them in the order of that property, which may be the id
-   * @param groups an ordered one has an order apart for each set of values of these properties
+   * @param groups an ordered one has an order apart for each set of values of these {@link
+   *     dev.abreast.cypher.ast.KeyField}s
    */
   record Index(String label, String property, boolean isOrdered, List<String> groups) {
     /** One that finds equal values. */

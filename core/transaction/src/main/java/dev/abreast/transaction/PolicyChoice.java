@@ -8,10 +8,10 @@ import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.PolicyKey;
+import dev.abreast.cypher.ast.PolicyShape;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.transaction.Data.Index;
-import dev.abreast.transaction.PolicyShape.Alternative;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * its prefix, or the values are a unique key, which is looked up as an id is.
  */
 final class PolicyChoice {
-  private static final int MOST_FILTERS = 2;
-
   private final PatternVertex node;
   private final String label;
   private final Predicate<Expr> isKnown;
@@ -86,41 +84,48 @@ final class PolicyChoice {
 
   /** Whether a filter gives the value of a property that the policies don't give. */
   boolean looksUp() {
-    return !shape.commonKeys.keySet().containsAll(given.keySet());
+    return !shape.commonKeys().keySet().containsAll(given.keySet());
   }
 
   /** The move that does better than one which goes through all that the policies find, or that. */
   Move improve(Move plain) {
     Move sound = looksUp() ? byUniqueKey(plain) : plain;
-    Move narrow = PolicyKey.hasWitnesses(vertex(), barrier) ? null : amongVisible(plain);
-    if (narrow == null) {
+    if (!shape.isOfKeys() || PolicyKey.hasWitnesses(vertex(), barrier)) {
       return sound;
     }
-    return shape.hidingLabels.isEmpty()
-        ? narrow
-        : new Move.UnlessCarried(node, List.copyOf(shape.hidingLabels), narrow, sound);
+    Move narrow = amongVisible(sound);
+    Move unsealed = shape.isPublic() ? asIfUnsealed() : null;
+    if (unsealed == null) {
+      return narrow;
+    }
+    return shape.hidingLabels().isEmpty()
+        ? unsealed
+        : new Move.UnlessCarried(node, shape.hidingLabels(), unsealed, narrow);
   }
 
   private Move byUniqueKey(Move plain) {
     SortedMap<String, Move.Values> known = new TreeMap<>(given);
-    known.putAll(shape.commonKeys);
+    known.putAll(Move.Values.ofPolicy(shape.commonKeys()));
     known.values().removeIf(values -> values.value() == null);
     List<Move.Test> tests = policies.stream().map(each -> new Move.Test(each, barrier)).toList();
     return new Move.ByUniqueKey(node, known, tests, plain);
   }
 
-  /** A move that finds no vertex which is hidden, unless by a further label. */
-  private @Nullable Move amongVisible(Move plain) {
-    List<Alternative> alternatives = shape.alternatives;
-    if (shape.isPublic()) {
-      return asIfUnsealed();
-    }
+  /** A move that finds no hidden vertex by a filter, if that does better than another. */
+  private Move amongVisible(Move otherwise) {
     String order = stoppingKey();
-    if (alternatives == null || (!looksUp() && ranges.mostBounded() == null && order == null)) {
-      return null;
+    String bounded = ranges.mostBounded();
+    if (!looksUp() && bounded == null && order == null) {
+      return otherwise;
     }
-    List<Move.Branch> branches = alternatives.stream().map(each -> branch(each, order)).toList();
-    return new Move.Union(node, branches, order != null, plain);
+    String property = order != null ? order : bounded != null ? bounded : Entities.ID;
+    var stretch =
+        new Move.Stretch(
+            new Index(label, property, true, List.of()),
+            List.of(),
+            ranges.boundsOf(property),
+            order != null && requireNonNull(limit).descends());
+    return new Move.Union(node, shape, given, stretch, order != null, otherwise);
   }
 
   private @Nullable Move asIfUnsealed() {
@@ -139,22 +144,6 @@ final class PolicyChoice {
     }
     Move best = choice.improve(start);
     return best instanceof Move.Scan ? null : best;
-  }
-
-  private Move.Branch branch(Alternative alternative, @Nullable String order) {
-    SortedMap<String, Move.Values> groups = new TreeMap<>(alternative.keys());
-    given.entrySet().stream()
-        .filter(each -> !alternative.keys().containsKey(each.getKey()))
-        .limit(MOST_FILTERS)
-        .forEach(each -> groups.put(each.getKey(), each.getValue()));
-    String bounded = ranges.mostBounded();
-    String property = order != null ? order : bounded != null ? bounded : Entities.ID;
-    var index = new Index(label, property, true, List.copyOf(groups.keySet()));
-    boolean descends = order != null && requireNonNull(limit).descends();
-    return new Move.Branch(
-        alternative.gates(),
-        List.copyOf(groups.values()),
-        new Move.Stretch(index, List.of(), ranges.boundsOf(property), descends));
   }
 
   /** The property in whose order a walk may stop at the limit, or null. */

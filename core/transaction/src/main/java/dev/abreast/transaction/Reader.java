@@ -319,10 +319,10 @@ final class Reader implements GraphReader {
     return !carriersOf(label).isEmpty();
   }
 
-  /** Whether some vertex with a first label may have one of some others too. */
-  boolean mayCarry(String first, List<String> others) {
+  /** Those of some labels that a vertex with a first one may have too. */
+  List<String> carriedBy(String first, List<String> others) {
     budget.tick(others.size());
-    return others.stream().anyMatch(other -> carriersOf(other).contains(first));
+    return others.stream().filter(other -> carriersOf(other).contains(first)).toList();
   }
 
   private Supplier<List<Vertex>> marksOf(Data.Walk walk) {

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Span(
     Index index, List<@Nullable Object> group, Mark first, Mark last, boolean descends) {
+  /** All of one group. */
+  static Span whole(Index index, List<@Nullable Object> group) {
+    return new Span(index, group, Mark.FIRST, Mark.of(null), false);
+  }
+
   /** Compares two marks by which comes sooner. */
   public int compare(Mark a, Mark b) {
     return descends ? b.compareTo(a) : a.compareTo(b);
@@ -35,6 +40,11 @@ public record Span(
   /** The same stretch of another group. */
   Span in(List<@Nullable Object> other) {
     return new Span(index, other, first, last, descends);
+  }
+
+  /** The same stretch of another index, whose last field is the same. */
+  Span in(Index other) {
+    return new Span(other, group, first, last, descends);
   }
 
   public Span between(Mark newFirst, Mark newLast) {

@@ -1,11 +1,13 @@
 package dev.abreast.transaction;
 
+import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.QueryError;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Compiled {@link Move.Values}, one for each group of an index, and the tuples that they make. */
@@ -13,9 +15,9 @@ final class Tuples {
   private final List<Move.Values> fields;
   private final List<@Nullable Term> terms = new ArrayList<>();
 
-  Tuples(List<Move.Values> fields, Terms compiler) {
+  Tuples(List<Move.Values> fields, Function<Expr, @Nullable Term> compiler) {
     this.fields = fields;
-    fields.forEach(each -> terms.add(compiler.orNull(each.value())));
+    fields.forEach(each -> terms.add(each.value() == null ? null : compiler.apply(each.value())));
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.abreast.transaction;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.Logic;
@@ -8,25 +10,36 @@ import dev.abreast.transaction.Data.Vertex;
 import dev.abreast.transaction.Pattern.Node;
 import dev.abreast.transaction.Pattern.Rest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link Move.Union}. It leaves the conditions to be tested later, the policies too. */
 final class UnionWalk implements Pattern.Step {
-  private record Branch(Data.Index index, List<Term> gates, Tuples groups, Spans spans) {}
+  private record Branch(Data.Index index, List<Term> gates, Tuples groups, boolean isExact) {}
+
+  /** The branches for a graph whose vertices may have some further labels. */
+  private record Layout(List<String> carried, List<Branch> branches) {
+    /** Whether the plan asks for its indexes at its start. */
+    boolean isForeseen() {
+      return carried.isEmpty() && branches.stream().allMatch(Branch::isExact);
+    }
+  }
 
   /** What a branch comes to for one row: a span, in each of some groups. */
   private record Stretches(Span span, List<List<?>> groups) {}
 
+  private final Move.Union union;
   private final Node node;
-  private final boolean stops;
-  private final List<Branch> branches = new ArrayList<>();
+  private final String label;
+  private final List<String> hidingLabels;
+  private final Spans spans;
+  private final Map<Expr, Term> values = new HashMap<>();
 
   /** The policies' gates and keys that have a pattern, so that a commit can change their values. */
   private final List<Term> changeable = new ArrayList<>();
@@ -34,45 +47,74 @@ final class UnionWalk implements Pattern.Step {
   private final Pattern.Step otherwise;
   private final Rest rest;
 
+  /** The last that was needed. A race costs only making it again. */
+  private volatile Layout layout;
+
   UnionWalk(Move.Union union, Pattern.Step otherwise, Rest rest, Terms terms) {
-    node = new Node(union.node());
-    stops = union.stops();
+    this.union = union;
     this.otherwise = otherwise;
     this.rest = rest;
-    for (Move.Branch each : union.branches()) {
-      branches.add(
-          new Branch(
-              each.stretch().index(),
-              each.gates().stream().map(terms::test).toList(),
-              new Tuples(each.groups(), terms),
-              new Spans(each.stretch(), terms)));
-      Stream<Expr> keys =
-          each.groups().stream()
-              .filter(Move.Values::isOfPolicy)
-              .flatMap(key -> Stream.ofNullable(key.value()));
-      Stream.concat(each.gates().stream(), keys)
-          .filter(value -> Parts.of(value).anyMatch(Expr.Subquery.class::isInstance))
-          .forEach(value -> changeable.add(terms.of(value)));
+    node = new Node(union.node());
+    label = union.stretch().index().label();
+    hidingLabels = union.shape().hidingLabels();
+    spans = new Spans(union.stretch(), terms);
+    for (Expr part : union.shape().parts().toList()) {
+      Term term = terms.of(part);
+      values.put(part, term);
+      if (Parts.of(part).anyMatch(Expr.Subquery.class::isInstance)) {
+        changeable.add(term);
+      }
     }
+    for (Move.Values each : union.given().values()) {
+      values.computeIfAbsent(requireNonNull(each.value()), terms::of);
+    }
+    layout = layOut(List.of());
+  }
+
+  private Layout layOut(List<String> carried) {
+    List<Branch> branches = new ArrayList<>();
+    for (Move.Branch each : union.branches(carried)) {
+      List<Term> gates = each.gates().stream().map(key -> requireNonNull(values.get(key))).toList();
+      branches.add(
+          new Branch(each.index(), gates, new Tuples(each.groups(), values::get), each.isExact()));
+    }
+    return new Layout(carried, branches);
+  }
+
+  private Layout layout(Reader reader) {
+    List<String> carried = reader.carriedBy(label, hidingLabels);
+    Layout known = layout;
+    if (!known.carried.equals(carried)) {
+      known = layOut(carried);
+      layout = known;
+    }
+    return known;
+  }
+
+  private boolean hasUniqueKey(Reader reader) {
+    return union.otherwise() instanceof Move.ByUniqueKey lookup
+        && reader.uniqueKeysOf(label).stream().anyMatch(lookup.known().keySet()::containsAll);
   }
 
   @Override
   public void take(Matcher matcher) {
-    List<Stretches> all = stretchesFor(matcher);
-    if (all == null) {
+    List<Stretches> exact = new ArrayList<>();
+    List<Stretches> inexact = new ArrayList<>();
+    if (!findStretches(matcher, exact, inexact)) {
       otherwise.take(matcher);
       return;
     }
     Reader reader = matcher.reader;
     Set<Vertex> found = new LinkedHashSet<>(matcher.exemptAt(node));
-    found.addAll(reader.carrying(branches.getFirst().index.label()));
-    Quota quota = stops ? matcher.quota : null;
+    found.addAll(reader.carrying(label));
+    forEach(inexact, span -> reader.addAll(span, found));
+    Quota quota = union.stops() ? matcher.quota : null;
     if (quota == null) {
-      forEach(all, span -> reader.addAll(span, found));
+      forEach(exact, span -> reader.addAll(span, found));
       matcher.bindEach(node, found.stream().sorted(Reader::compare).toList(), rest);
     } else {
       matcher.bindEach(node, List.copyOf(found), rest);
-      forEach(all, span -> bindFirst(matcher, quota, reader.walk(span), found));
+      forEach(exact, span -> bindFirst(matcher, quota, reader.walk(span), found));
     }
   }
 
@@ -91,25 +133,35 @@ final class UnionWalk implements Pattern.Step {
     all.forEach(each -> Tuples.forEach(each.groups, group -> taker.accept(each.span.in(group))));
   }
 
-  /** Null if an index is missing or could find hidden vertices, or a filter fails for every one. */
-  private @Nullable List<Stretches> stretchesFor(Matcher matcher) {
-    List<Stretches> all = new ArrayList<>();
+  /**
+   * False if a unique key does better, if an index is missing or could find hidden vertices, or if
+   * a filter fails for every one.
+   */
+  private boolean findStretches(Matcher matcher, List<Stretches> exact, List<Stretches> inexact) {
     try {
-      if (hasOtherKeys(matcher.run, matcher.row)) {
-        return null;
+      Reader reader = matcher.reader;
+      Layout now = layout(reader);
+      boolean isForeseen = now.isForeseen();
+      if ((!isForeseen && hasUniqueKey(reader)) || hasOtherKeys(matcher.run, matcher.row)) {
+        return false;
       }
-      for (Branch branch : branches) {
-        if (!matcher.reader.has(branch.index)) {
-          return null;
+      Span span = spans.of(matcher.run, matcher.row);
+      for (Branch branch : now.branches) {
+        if (!(isForeseen ? reader.has(branch.index) : reader.obtain(branch.index))) {
+          return false;
         }
-        Span span = isOpen(branch, matcher) ? branch.spans.of(matcher.run, matcher.row) : null;
-        if (span != null) {
-          all.add(new Stretches(span, branch.groups.values(matcher.run, matcher.row)));
+        if (span != null && isOpen(branch, matcher)) {
+          List<List<?>> groups = branch.groups.values(matcher.run, matcher.row);
+          if (branch.isExact) {
+            exact.add(new Stretches(span.in(branch.index), groups));
+          } else {
+            inexact.add(new Stretches(Span.whole(branch.index, List.of()), groups));
+          }
         }
       }
-      return all;
+      return true;
     } catch (QueryError _) {
-      return null;
+      return false;
     }
   }
 

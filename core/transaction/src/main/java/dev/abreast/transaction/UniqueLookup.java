@@ -35,7 +35,7 @@ final class UniqueLookup implements Pattern.Step {
     node = new Node(move.node());
     label = requireNonNull(node.label());
     names = List.copyOf(move.known().keySet());
-    known = new Tuples(List.copyOf(move.known().values()), terms);
+    known = new Tuples(List.copyOf(move.known().values()), terms::of);
     policies = Condition.of(move.policies(), terms);
     this.otherwise = otherwise;
     this.rest = rest;
@@ -55,7 +55,7 @@ final class UniqueLookup implements Pattern.Step {
     Tuples.forEach(
         values,
         key -> {
-          var span = new Span(index, key, Mark.FIRST, Mark.of(null), false);
+          var span = Span.whole(index, key);
           matcher.run.budget.atFlatRate(
               PRICE, STEPS_COVERED, () -> addVisible(span, matcher, found));
         });

@@ -53,6 +53,25 @@ final class GroupIndexesTest {
           "= $auth.tenant",
           "IN $auth.tenants",
           "IN [(:User {id: $auth.tenant})-[:MEMBER_OF]->(t:Team) | t.id]");
+
+  /** Each hides the loads of acme, and takes several groups or none of a single key. */
+  private static final List<String> ALTERNATIVES =
+      List.of(
+          "this.owner = $auth.sub OR this.public",
+          "this.tenant = $auth.tenant AND (this.owner = $auth.sub OR this.public = true)",
+          "$auth.admin OR this.tenant = $auth.tenant",
+          "this.tenant IN $auth.tenants AND this.deleted IS NULL",
+          "this.tenant " + KEYS.getLast() + " AND (this.owner = $auth.sub OR this.public)",
+          "$auth.sub IN this.readers",
+          "any(each IN $auth.names WHERE each IN this.readers)",
+          "this.owner = $auth.sub OR $auth.sub IN this.readers");
+
+  private static final Map<String, Object> USER =
+      Map.of("auth.sub", "ann", "auth.admin", false, "auth.names", List.of("ann", "cleo"));
+  private static final List<String> SECRETS =
+      List.of("$auth.admin", "this.owner = 'cleo'", "this.owner STARTS WITH 'cl'");
+  private static final List<String> CROWD =
+      IntStream.range(0, 300).mapToObj(n -> "reader" + n).toList();
   private static final List<String> WORDS = List.of("steel", "stone", "fish", "figs", "a1", "a12");
   private static final String TOO_MANY_WORDS =
       IntStream.range(0, 300).mapToObj(n -> "w" + n).collect(Collectors.joining(" ")) + " fish";
@@ -64,16 +83,31 @@ final class GroupIndexesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void listsAreRightAndTheirWorkIsTheSameWhateverIsHidden(long seed) {
+    check(seed, false);
+  }
+
+  /** With every other seed, a further label hides some loads too. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soAreThoseUnderAlternatives(long seed) {
+    check(seed, true);
+  }
+
+  private static void check(long seed, boolean hasAlternatives) {
     var random = new Random(seed);
-    try (World one = new World(seed, 1);
-        World other = new World(seed, 2)) {
-      List<Case> cases = IntStream.range(0, 25).mapToObj(_ -> Case.draw(random)).toList();
+    boolean hasSecrets = hasAlternatives && seed % 2 == 0;
+    try (World one = new World(seed, 1, hasSecrets);
+        World other = new World(seed, 2, hasSecrets)) {
+      List<Case> cases =
+          IntStream.range(0, 25)
+              .mapToObj(_ -> Case.draw(random, hasAlternatives, hasSecrets))
+              .toList();
       List<Watched> views = cases.stream().map(each -> one.watch(each.asked)).toList();
       // A plan passes hints from one view to the next, so both worlds run the same ones.
       List<Watched> twins = cases.stream().map(each -> other.watch(each.asked)).toList();
       assertThat(views.stream().flatMap(each -> each.view.indexes().stream()))
           .anyMatch(IndexDefinition::isOfGroups)
-          .anyMatch(IndexDefinition::isOfTuples);
+          .anyMatch(index -> hasAlternatives ? index.fields().size() > 2 : index.isOfTuples());
       for (int step = 0; step < 12; step++) {
         for (int i = 0; i < cases.size(); i++) {
           Case each = cases.get(i);
@@ -104,7 +138,7 @@ final class GroupIndexesTest {
           this.tenant IN [(u:User) | 1 / (size(labels(u)) - 1)]
           """)
   void aKeyThatFailsShowsNothing(String policy) {
-    try (World world = new World(1, 1)) {
+    try (World world = new World(1, 1, false)) {
       var claims = Map.<String, Object>of("auth.tenant", "bolt", "auth.tenants", List.of("bolt"));
       for (String rest :
           List.of("RETURN l.id", "WHERE l.due > 5 RETURN l.id ORDER BY l.due LIMIT 3")) {
@@ -134,20 +168,25 @@ final class GroupIndexesTest {
           """)
   void aLargeTenantIsNotGoneThrough(String rest) {
     assumeFalse(Scale.IS_SHRUNK, "shrunk hashes make every lookup go through the label");
-    try (World world = new World(1, 1, Tuning.DEFAULT)) {
-      world.addLoadsOfBolt(10_000);
-      var claims =
-          Map.<String, Object>of("auth.tenant", "bolt", "auth.tenants", List.of("bolt", 7L));
+    try (World world = new World(1, 1, false, Tuning.DEFAULT)) {
+      world.addLoadsOfBolt(5_000);
+      Map<String, Object> claims = new HashMap<>(USER);
+      claims.putAll(Map.of("auth.tenant", "bolt", "auth.tenants", List.of("bolt", 7L)));
       var query = new Member("MATCH (l:Load) WHERE " + rest, claims);
+      List<String> policies = new ArrayList<>(ALTERNATIVES);
+      KEYS.forEach(key -> policies.add("this.tenant " + key));
       MemberResult expected = NaiveEvaluator.evaluate(query, world.naive.newest());
-      for (String key : KEYS) {
-        List<Object> read = world.read(under("this.tenant " + key, query));
-        assertThat(read.getFirst()).isEqualTo(expected);
-        assertThat((Long) read.getLast())
-            .as(() -> world.explain(under("this.tenant " + key, query)))
-            .isLessThan(2000);
-      }
+      policies.forEach(policy -> readsFew(world, under(policy, query), expected));
+      Update secret = Update.NONE.addingLabels(List.of("Secret"));
+      world.write(List.of(new Change.Put(new VertexId("Load", LOADS + 3000L), secret)));
+      readsFew(world, under("this.tenant = $auth.tenant", SECRETS.getFirst(), query), expected);
     }
+  }
+
+  private static void readsFew(World world, Member query, MemberResult expected) {
+    List<Object> read = world.read(query);
+    assertThat(read.getFirst()).isEqualTo(expected);
+    assertThat((Long) read.getLast()).as(() -> world.explain(query)).isLessThan(2000);
   }
 
   private static Member under(String policy, Member query) {
@@ -155,10 +194,15 @@ final class GroupIndexesTest {
     return policies.whereMixed(Set.of()).applyTo(query, Policies.Use.NAMED);
   }
 
+  private static Member under(String policy, String ofSecrets, Member query) {
+    var policies = new Policies(Map.of("Load", policy, "Secret", ofSecrets), Map.of());
+    return policies.whereMixed(Set.of("Load", "Secret")).applyTo(query, Policies.Use.NAMED);
+  }
+
   /** A query as a console asks it, and the same with its policy written out. */
   private record Case(Member asked, Member plain) {
-    static Case draw(Random random) {
-      Map<String, Object> params = new HashMap<>();
+    static Case draw(Random random, boolean hasAlternatives, boolean hasSecrets) {
+      Map<String, Object> params = new HashMap<>(USER);
       params.put("auth.tenant", pick(random, "bolt", "bolt", 7L));
       params.put("auth.tenants", pick(random, List.of("bolt", 7L), List.of(7.0, 7L, "none")));
       params.put("refs", pick(random, List.of(ref(random), ref(random), 5L, 5.0), List.of(), 5L));
@@ -194,6 +238,7 @@ final class GroupIndexesTest {
                 "l.due > u.due",
                 "toLower(l.name) = u.name",
                 "l.due IS NULL",
+                "l.owner = 'ann'",
                 "l.due < timestamp() / 100",
                 "100 / l.due > 2",
                 "l.due = 100 / ($low % 2)",
@@ -214,6 +259,15 @@ final class GroupIndexesTest {
       String match = start + "l.tenant " + key;
       Member plain = new Member(match + " AND " + tail, params);
       Member bare = new Member(start + tail, params);
+      if (hasAlternatives) {
+        String policy = ALTERNATIVES.get(random.nextInt(ALTERNATIVES.size()));
+        String ofSecrets = SECRETS.get(random.nextInt(SECRETS.size()));
+        String visible =
+            "(%s) AND (NOT l:Secret OR %s)".formatted(policy, ofSecrets).replace("this", "l");
+        return new Case(
+            hasSecrets ? under(policy, ofSecrets, bare) : under(policy, bare),
+            new Member(start + visible + " WITH * WHERE " + tail, params));
+      }
       if (random.nextInt(4) == 0) {
         var unconfined = new Member(plain.query().replace("$auth.", "$"), withoutPrefix(params));
         return new Case(unconfined, unconfined);
@@ -250,6 +304,11 @@ final class GroupIndexesTest {
     final Graph graph = new Graph();
     final NaiveStore naive = new NaiveStore();
     private final Planner planner;
+    private final boolean hasSecrets;
+
+    /** Whether some lists of readers are too long for an index, so that every view reads them. */
+    private final boolean hasCrowds;
+
     private final Random common;
     private final Random hidden;
 
@@ -258,11 +317,13 @@ final class GroupIndexesTest {
 
     private long now = 1000;
 
-    World(long seed, int variant) {
-      this(seed, variant, Tuning.small(seed));
+    World(long seed, int variant, boolean hasSecrets) {
+      this(seed, variant, hasSecrets, Tuning.small(seed));
     }
 
-    World(long seed, int variant, Tuning tuning) {
+    World(long seed, int variant, boolean hasSecrets, Tuning tuning) {
+      this.hasSecrets = hasSecrets;
+      hasCrowds = !tuning.equals(Tuning.DEFAULT);
       common = new Random(seed);
       hidden = new Random(3 * seed + variant);
       planner = new Planner(ViewLimits.DEFAULT, tuning, new Interest());
@@ -282,7 +343,9 @@ final class GroupIndexesTest {
       List<Change> changes = new ArrayList<>(List.of(new Change.Link(member, Update.NONE)));
       for (long at = 0; at < count; at++) {
         Map<String, Object> values =
-            Map.of("tenant", "bolt", "at", at, "code", "C" + at, "codes", List.of("C" + at));
+            new HashMap<>(
+                Map.of("tenant", "bolt", "at", at, "code", "C" + at, "codes", List.of("C" + at)));
+        values.putAll(Map.of("owner", "ann", "public", at % 2 == 0, "readers", List.of("ann")));
         changes.add(new Change.Put(new VertexId("Load", LOADS + at), Update.setting(values)));
       }
       write(changes);
@@ -315,6 +378,7 @@ final class GroupIndexesTest {
             switch (common.nextInt(8)) {
               case 0 -> new Change.Delete(vertex);
               case 1 -> new Change.Put(vertex, Update.setting(Map.of("tenant", "acme")));
+              case 3 -> share(vertex);
               case 2 -> handOver(vertex);
               default -> load(id);
             });
@@ -334,6 +398,28 @@ final class GroupIndexesTest {
           secret.contains(load.id()) ? Update.NONE : Update.setting(Map.of("tenant", tenant)));
     }
 
+    /** Changes who may see a load, and nothing else. */
+    private Change share(VertexId load) {
+      Map<String, Object> access = access(false);
+      String name = pick(common, "owner", "public", "readers");
+      return new Change.Put(
+          load,
+          secret.contains(load.id())
+              ? Update.NONE
+              : Update.setting(Map.of(name, access.get(name))));
+    }
+
+    private Map<String, Object> access(boolean isHidden) {
+      boolean isCrowd = hasCrowds && common.nextInt(60) == 0;
+      List<String> readers = new ArrayList<>(isCrowd ? CROWD : List.of("bob"));
+      if (isHidden) {
+        return Map.of("owner", "bob", "public", false, "readers", readers);
+      }
+      readers.addAll(pick(common, List.of(), List.of("ann"), List.of("cleo", "ann")));
+      String owner = pick(common, "ann", "ann", "bob", "cleo");
+      return Map.of("owner", owner, "public", common.nextBoolean(), "readers", readers);
+    }
+
     private Change membership() {
       var user = new VertexId("User", GroupIndexesTest.<Object>pick(common, "bolt", 7L));
       var team = new VertexId("Team", GroupIndexesTest.<Object>pick(common, "bolt", 7L));
@@ -344,9 +430,12 @@ final class GroupIndexesTest {
 
     private Change load(long id) {
       Object tenant = TENANTS.get(common.nextInt(TENANTS.size()));
-      Random random = tenant.equals("acme") ? hidden : common;
-      var _ = tenant.equals("acme") ? secret.add(id) : secret.remove(id);
-      Map<String, Object> values = new HashMap<>();
+      boolean isSecret = hasSecrets && common.nextInt(4) == 0;
+      boolean isHidden = tenant.equals("acme") || (isSecret && common.nextBoolean());
+      Random random = isHidden ? hidden : common;
+      var _ = isHidden ? secret.add(id) : secret.remove(id);
+      Map<String, Object> values = new HashMap<>(access(isHidden));
+      values.put("deleted", common.nextInt(9) == 0 ? 0L : null);
       values.put("tenant", tenant);
       values.put("due", random.nextInt(20) == 0 ? null : value(random));
       values.put("ref", random.nextInt(10) == 0 ? value(random) : ref(random));
@@ -354,7 +443,9 @@ final class GroupIndexesTest {
       values.put("goods", random.nextInt(40) == 0 ? pick(random, TOO_MANY_WORDS, 5L) : words);
       values.put("name", random.nextInt(20) == 0 ? null : ref(random));
       values.put("tags", random.nextInt(300) == 0 ? 5L : List.of(words.split(" ", -1)));
-      return new Change.Put(new VertexId("Load", id), Update.setting(values));
+      Map<String, Boolean> labels = hasSecrets ? Map.of("Secret", isSecret) : Map.of();
+      return new Change.Put(
+          new VertexId("Load", id), new Update(values, Map.of(), false, false, labels));
     }
 
     private void write(List<Change> changes) {

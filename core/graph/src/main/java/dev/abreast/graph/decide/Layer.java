@@ -2,6 +2,7 @@ package dev.abreast.graph.decide;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.ast.KeyField;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
@@ -421,7 +422,11 @@ final class Layer implements Source {
   boolean mayHaveMoved(VertexId id, Index index) {
     VertexEdit edit = requireNonNull(vertices.get(id));
     return !isUntouched(edit.get(index.property()))
-        || !index.groups().stream().allMatch(name -> isUntouched(edit.get(name)))
+        || index.groups().stream()
+            .anyMatch(field ->
+                KeyField.labelIn(field) == null
+                    ? !isUntouched(edit.get(KeyField.propertyIn(field)))
+                    : edit.labels != null || edit.wasDeleted)
         || vertexOf(edit).handle() < 0;
   }
 

@@ -10,7 +10,6 @@ import dev.abreast.transaction.Data.Vertex;
 import dev.abreast.transaction.Mark;
 import dev.abreast.transaction.Span;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -43,8 +42,8 @@ final class LayerOrder {
   private final Source base;
   private final NavigableSet<Entry> entries = new TreeSet<>(ORDER);
 
-  /** The vertices whose entries below don't count, each with its own unless it is deleted. */
-  private final Map<VertexId, @Nullable Entry> moved = new HashMap<>();
+  /** The vertices whose entries below don't count, each with its own. */
+  private final Map<VertexId, List<Entry>> moved = new HashMap<>();
 
   /** Those that have changed since the last walk. */
   private final Deque<VertexId> unfiled = new ArrayDeque<>();
@@ -80,21 +79,21 @@ final class LayerOrder {
       return;
     }
     Vertex vertex = layer.find(id);
-    Entry entry = vertex == null ? null : entryOf(vertex);
-    Entry old = moved.put(id, entry);
+    List<Entry> own = vertex == null ? List.of() : entriesOf(vertex);
+    List<Entry> old = moved.put(id, own);
     if (old != null) {
-      entries.remove(old);
+      old.forEach(entries::remove);
     }
-    if (entry != null) {
-      entries.add(entry);
-    }
+    entries.addAll(own);
   }
 
-  private Entry entryOf(Vertex vertex) {
-    List<@Nullable Object> group = new ArrayList<>();
-    index.groups().forEach(name -> group.add(layer.paidProperty(vertex, name)));
+  private List<Entry> entriesOf(Vertex vertex) {
+    List<List<@Nullable Object>> groups = Groups.of(vertex, index, layer);
+    layer.charge(Math.max(0, groups.size() - 1));
     Mark mark = index.markOf(vertex, name -> layer.startOf(vertex, name));
-    return new Entry(Keys.hashOfGroup(group), mark, vertex.handle(), vertex);
+    return groups.stream()
+        .map(group -> new Entry(Keys.hashOfGroup(group), mark, vertex.handle(), vertex))
+        .toList();
   }
 
   /** One walk, through the layer's entries and those below. */
@@ -110,7 +109,7 @@ final class LayerOrder {
 
     Merge(Span span) {
       this.span = span;
-      long group = Keys.hashOfGroup(span.group());
+      long group = Keys.hashOfGroup(Groups.of(span));
       int before = span.descends() ? Integer.MAX_VALUE : Integer.MIN_VALUE;
       own =
           (span.descends() ? entries.descendingSet() : entries)

@@ -2,7 +2,9 @@ package dev.abreast.graph.decide;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.ast.KeyField;
 import dev.abreast.graph.Keys;
+import dev.abreast.graph.Terms;
 import dev.abreast.graph.index.Indexes;
 import dev.abreast.graph.memory.KeyedHash;
 import dev.abreast.graph.memory.Scale;
@@ -57,17 +59,23 @@ final class RecentPuts {
     /** That of the index's last field, or null if it is unknown. */
     @Nullable Mark mark;
 
+    /** The group of a list's elements, or -1. It tells only whether the list is an odd one. */
+    final int listAt;
+
     boolean wasLookedUp;
 
     Put(long number, VertexId vertex, Index index) {
       this.number = number;
       this.vertex = vertex;
       groups = new Long[index.groups().size()];
+      listAt = listIn(index);
       mark = index.isById() ? Mark.of(vertex.id()) : null;
     }
 
     void learn(int field, @Nullable Object value) {
-      if (field < groups.length) {
+      if (field == listAt) {
+        groups[field] = hashOf(Terms.ELEMENTS.keysOf(value).contains(Terms.ODD));
+      } else if (field < groups.length) {
         groups[field] = hashOf(value);
       } else {
         mark = Mark.of(value);
@@ -121,8 +129,15 @@ final class RecentPuts {
       Put put = new Put(number, vertex, index);
       boolean keepsUnnamed = namesAny && !update.replace();
       for (int i = 0; i < names.size(); i++) {
-        String name = names.get(i);
-        if (!update.add().containsKey(name) && (!keepsUnnamed || update.set().containsKey(name))) {
+        String label = KeyField.labelIn(names.get(i));
+        String name = KeyField.propertyIn(names.get(i));
+        if (label != null) {
+          Boolean isAdded = update.labels().get(label);
+          if (isAdded != null) {
+            put.learn(i, isAdded ? true : null);
+          }
+        } else if (!update.add().containsKey(name)
+            && (!keepsUnnamed || update.set().containsKey(name))) {
           put.learn(i, update.set().get(name));
         }
       }
@@ -163,7 +178,7 @@ final class RecentPuts {
     this.writes = writes;
   }
 
-  /** The properties of an index's fields, which leaves out an id. */
+  /** The {@link KeyField}s of an index, which leaves out an id. */
   static List<String> namesOf(Index index) {
     List<String> names = new ArrayList<>(index.groups());
     if (!index.isById()) {
@@ -172,9 +187,21 @@ final class RecentPuts {
     return names;
   }
 
+  private static int listIn(Index index) {
+    int at = index.groups().size() - 1;
+    while (at >= 0 && !KeyField.isOfElements(index.groups().get(at))) {
+      at--;
+    }
+    return at;
+  }
+
   static boolean namesAny(Update update, List<String> names) {
     for (String name : names) {
-      if (update.set().containsKey(name) || update.add().containsKey(name)) {
+      String label = KeyField.labelIn(name);
+      String property = KeyField.propertyIn(name);
+      if (label != null
+          ? update.labels().containsKey(label)
+          : update.set().containsKey(property) || update.add().containsKey(property)) {
         return true;
       }
     }
@@ -238,7 +265,10 @@ final class RecentPuts {
       return true;
     }
     long[] hashes = new long[read.covered.group().size()];
-    Arrays.setAll(hashes, i -> hashOf(read.covered.group().get(i)));
+    List<@Nullable Object> group = read.covered.group();
+    int listAt = listIn(track.index);
+    Arrays.setAll(
+        hashes, i -> hashOf(i == listAt ? (Object) (group.get(i) == null) : group.get(i)));
     for (Put put : track.puts.reversed()) {
       if (put.number < from) {
         break;
@@ -284,12 +314,16 @@ final class RecentPuts {
     for (int i = 0; vertex != null && i < track.names.size(); i++) {
       probe.keys.clear();
       probe.readVertex(put.vertex, true);
-      probe.readProperty(vertex, track.names.get(i));
+      probe.readField(put.vertex, track.names.get(i));
       if (!isProbeWrittenFrom(Math.min(put.number, dataEnd))) {
         String name = track.names.get(i);
-        put.learn(
-            i,
-            i < put.groups.length ? data.paidProperty(vertex, name) : data.startOf(vertex, name));
+        if (i == put.groups.length) {
+          put.learn(i, data.startOf(vertex, name));
+        } else if (KeyField.labelIn(name) != null) {
+          put.learn(i, Groups.keysOf(vertex, name, data).iterator().next());
+        } else {
+          put.learn(i, data.paidProperty(vertex, KeyField.propertyIn(name)));
+        }
       }
     }
   }

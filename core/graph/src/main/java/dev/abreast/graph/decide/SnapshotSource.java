@@ -147,7 +147,7 @@ final class SnapshotSource implements Source {
         data.indexes()
             .verticesWithin(
                 IndexDefinition.of(span.index()),
-                span.group(),
+                Groups.of(span),
                 interval,
                 span.descends(),
                 new Cursor());
@@ -185,6 +185,9 @@ final class SnapshotSource implements Source {
   /** It decodes no value that is much longer than the one that it must equal. */
   private boolean isInGroup(Vertex vertex, Span span, int position) {
     String name = span.index().groups().get(position);
+    if (!Groups.isPlain(name)) {
+      return Groups.keysOf(vertex, name, this).contains(Groups.of(span).get(position));
+    }
     Object wanted = span.group().get(position);
     if (!(wanted instanceof String || wanted instanceof List)) {
       return span.hasInGroup(position, outline(vertex, name));

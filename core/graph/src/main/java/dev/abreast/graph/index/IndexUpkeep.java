@@ -11,9 +11,10 @@ import dev.abreast.graph.layout.PropertyChange;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +91,7 @@ public final class IndexUpkeep {
     if (index.moves.bytes() == 0) {
       moving.add(index);
     }
-    boolean isOfTerms = index.definition.terms() != Terms.VALUE;
+    boolean isOfTerms = index.definition.isOfTerms();
     if (isOfTerms && old != null) {
       noteLostTerms(index, (int) subject, old, change.after());
     }
@@ -106,19 +107,16 @@ public final class IndexUpkeep {
   }
 
   private void noteLostTerms(PropertyIndex index, int vertex, Properties old, Properties after) {
-    Terms terms = index.definition.terms();
-    int number = numberOf(index.definition.fields().getLast());
-    Set<Object> had = terms.keysOf(old.get(number));
+    List<List<@Nullable Object>> had = index.tuplesOf(field -> oldValue(field, vertex, old));
     if (had.isEmpty()) {
       return;
     }
-    List<@Nullable Object> prefix = index.prefixOf(field -> oldValue(field, vertex, old));
-    List<@Nullable Object> next = index.prefixOf(field -> oldValue(field, vertex, after));
-    boolean keepsPrefix =
-        !next.contains(null) && Keys.hashOfGroup(prefix) == Keys.hashOfGroup(next);
-    Set<Object> staying = keepsPrefix ? terms.keysOf(after.get(number)) : Set.of();
-    for (Object term : had) {
-      if (!staying.contains(term) && index.fileTerm(prefix, term, vertex, from)) {
+    LongSet staying = new LongOpenHashSet();
+    index
+        .tuplesOf(field -> oldValue(field, vertex, after))
+        .forEach(tuple -> staying.add(Keys.hashOfGroup(tuple)));
+    for (List<@Nullable Object> tuple : had) {
+      if (!staying.contains(Keys.hashOfGroup(tuple)) && index.fileTuple(tuple, vertex, from)) {
         index.moves.add(vertex, from);
         count(index);
       }
@@ -148,7 +146,7 @@ public final class IndexUpkeep {
     for (PropertyIndex index : moving) {
       if (!kept) {
         index.moves.skipAll();
-      } else if (index.definition.terms() != Terms.VALUE) {
+      } else if (index.definition.isOfTerms()) {
         removeLostTerms(index);
       }
       while (index.moves.bytes() > 0) {
@@ -181,7 +179,7 @@ public final class IndexUpkeep {
   /** Files a vertex or an edge as the step has left it, in place of an entry that it had. */
   private void file(PropertyIndex index, long subject, @Nullable IndexEntry had) {
     Function<Field, @Nullable Object> values = field -> index.read(field, newest, subject);
-    if (index.definition.terms() != Terms.VALUE) {
+    if (index.definition.isOfTerms()) {
       index.fileAll(values, subject, to, () -> move(index, subject, null, to));
       return;
     }
@@ -215,7 +213,10 @@ public final class IndexUpkeep {
       return newest.id((int) subject);
     }
     int number = numberOf(field);
-    return number < 0 ? null : newest.brief(old, number);
+    if (number < 0) {
+      return null;
+    }
+    return field.terms() == Terms.VALUE ? newest.brief(old, number) : old.get(number);
   }
 
   private int numberOf(Field field) {

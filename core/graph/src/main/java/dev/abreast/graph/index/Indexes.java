@@ -2,6 +2,7 @@ package dev.abreast.graph.index;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.graph.Axis;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexDefinition.Field;
 import dev.abreast.graph.Name;
@@ -252,10 +253,11 @@ public final class Indexes {
     if (index != null || !hasNamesOf(definition)) {
       return index;
     }
-    int entries =
-        definition.terms() == Terms.ELEMENTS || definition.terms().areStarts()
-            ? TERMS_PER_VERTEX
-            : 1;
+    int entries = 1;
+    for (IndexDefinition.Field field : definition.fields()) {
+      entries *=
+          field.terms() == Terms.ELEMENTS || field.terms().areStarts() ? TERMS_PER_VERTEX : 1;
+    }
     if (!room.hasRoomForReaders(
         definition.sizeIn(newest.estimates()) * entries * BYTES_PER_VERTEX)) {
       throw noRoom();
@@ -340,7 +342,8 @@ public final class Indexes {
   private boolean hasNamesOf(IndexDefinition definition) {
     return (definition.isOfEdges() ? store.types : store.labels).find(definition.label()) != null
         && definition.fields().stream()
-            .allMatch(field -> field.property() == null || nameOf(field) != null);
+            .allMatch(field ->
+                field.property() == null || field.axis() == Axis.GROUP || nameOf(field) != null);
   }
 
   private PropertyIndex start(

@@ -13,8 +13,10 @@ import dev.abreast.graph.version.Cells;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class PropertyIndex {
   /** How many vertices the writer adds in one slice. */
   public static final int VERTICES_IN_SLICE = Scale.of(2048, 3);
+
+  /** A vertex's last field counts as odd where its terms would give it more entries than this. */
+  private static final int MOST_ENTRIES = Scale.of(8 * Terms.MOST, 3);
 
   /** A reader moves it from idle to used, and the writer from used to idle to dropped. */
   private enum Use {
@@ -245,53 +250,72 @@ public final class PropertyIndex {
   private boolean fileByAll(Function<Field, @Nullable Object> valueOf, int vertex, IndexEntry out) {
     List<@Nullable Object> values = new ArrayList<>();
     definition.fields().forEach(field -> values.add(valueOf.apply(field)));
-    if (definition.isOfTuples()) {
-      return keyLayout.file(values.contains(null) ? null : values, null, vertex, out);
-    }
-    keyLayout.file(sampleOf(values.removeLast()), null, vertex, out);
-    IndexKeyLayout.InOrder.group(values, out);
-    return true;
+    return fileTuple(values, vertex, out);
   }
 
   /** Fills in each entry of an element with these values in turn, and has a taker take it. */
   void fileAll(
       Function<Field, @Nullable Object> valueOf, long subject, IndexEntry out, Runnable taker) {
-    if (definition.terms() == Terms.VALUE) {
+    if (!definition.isOfTerms()) {
       if (file(valueOf, subject, out)) {
         taker.run();
       }
       return;
     }
-    Set<Object> terms = definition.terms().keysOf(valueOf.apply(definition.fields().getLast()));
-    List<@Nullable Object> prefix = terms.isEmpty() ? List.of() : prefixOf(valueOf);
-    for (Object term : terms) {
-      if (fileTerm(prefix, term, (int) subject, out)) {
+    for (List<@Nullable Object> tuple : tuplesOf(valueOf)) {
+      if (fileTuple(tuple, (int) subject, out)) {
         taker.run();
       }
     }
   }
 
-  /** The values of all fields but the last. */
-  List<@Nullable Object> prefixOf(Function<Field, @Nullable Object> valueOf) {
-    List<@Nullable Object> prefix = new ArrayList<>();
+  /** For an index of terms: each way to take one key of a vertex for each field. */
+  List<List<@Nullable Object>> tuplesOf(Function<Field, @Nullable Object> valueOf) {
     List<Field> fields = definition.fields();
-    fields.subList(0, fields.size() - 1).forEach(field -> prefix.add(valueOf.apply(field)));
-    return prefix;
+    Map<Field, Set<Object>> terms = new HashMap<>();
+    for (Field field : fields) {
+      if (field.terms() != Terms.VALUE) {
+        Set<Object> keys = field.terms().keysOf(valueOf.apply(field));
+        if (keys.isEmpty()) {
+          return List.of();
+        }
+        terms.put(field, keys);
+      }
+    }
+    List<List<@Nullable Object>> tuples = List.of(List.of());
+    for (Field field : fields) {
+      Set<?> keys = terms.get(field);
+      if (keys == null) {
+        keys = Collections.singleton(valueOf.apply(field));
+      } else if (tuples.size() * keys.size() > MOST_ENTRIES) {
+        keys = Set.of(Terms.ODD);
+      }
+      List<List<@Nullable Object>> longer = new ArrayList<>();
+      for (List<@Nullable Object> start : tuples) {
+        for (Object key : keys) {
+          List<@Nullable Object> tuple = new ArrayList<>(fields.size());
+          tuple.addAll(start);
+          tuple.add(key);
+          longer.add(tuple);
+        }
+      }
+      tuples = longer;
+    }
+    return tuples;
   }
 
-  /** Fills in the entry of one term, or returns false if it has none. */
-  boolean fileTerm(List<@Nullable Object> prefix, Object term, int vertex, IndexEntry out) {
-    if (prefix.stream().anyMatch(Objects::isNull)) {
-      return false;
-    }
+  /** Fills in the entry with one key for each field, or returns false if there is none. */
+  boolean fileTuple(List<@Nullable Object> keys, int vertex, IndexEntry out) {
     if (definition.isOfTuples()) {
-      List<@Nullable Object> tuple = new ArrayList<>(prefix);
-      tuple.add(term);
-      return keyLayout.file(tuple, null, vertex, out);
+      return keyLayout.file(keys.contains(null) ? null : keys, null, vertex, out);
     }
-    boolean has = keyLayout.file(term, null, vertex, out);
-    IndexKeyLayout.InOrder.group(prefix, out);
-    return has;
+    if (!definition.isOfGroups()) {
+      return keyLayout.file(keys.getFirst(), null, vertex, out);
+    }
+    boolean isHashed = definition.isForLookups() && !definition.terms().areStarts();
+    keyLayout.file(isHashed ? null : sampleOf(keys.getLast()), null, vertex, out);
+    IndexKeyLayout.InOrder.group(isHashed ? keys : keys.subList(0, keys.size() - 1), out);
+    return !isHashed || keys.getLast() != null;
   }
 
   /** Replaces the entry of a vertex or an edge. The old one need not be there. */

@@ -252,7 +252,7 @@ final class MoveOrder {
       }
       for (PatternVertex node : match.nodes()) {
         if (unbound.contains(node.variable())) {
-          options.add(start(new Move.Scan(node), node, statistics.vertices(node.label())));
+          options.add(start(new Move.Scan(node), node, starts.visitsOfScan(node)));
         }
       }
       keepToBarrier(options);

@@ -10,6 +10,8 @@ import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.ast.PolicyKey;
+import dev.abreast.cypher.ast.PolicyShape;
+import dev.abreast.cypher.ast.PolicyShape.Alternative;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Quantifier;
@@ -94,7 +96,7 @@ final class Starts {
     }
     match.conditions().forEach(this::addCandidates);
     if (!hasOwnAnchor()) {
-      anchors.replaceAll(anchor -> prefixesIndexes(anchor.seek) ? narrowed(anchor) : anchor);
+      anchors.replaceAll(anchor -> narrowed(anchor));
     }
   }
 
@@ -109,6 +111,48 @@ final class Starts {
         && statistics.isLarge(requireNonNull(seek.node().label()));
   }
 
+  /**
+   * The ways to be visible that may prefix the indexes of a lookup, or null if there are none.
+   *
+   * @param seek the lookup, unless it is a scan. Only its own key may have a pattern
+   */
+  @Nullable List<Alternative> alternativesOf(PatternVertex node, Move.@Nullable Seek seek) {
+    Variable vertex = node.variable();
+    String label = node.label();
+    if (label == null
+        || !barrier.hides(vertex)
+        || (seek != null && seek.property().equals(Entities.ID))
+        || PolicyKey.hasWitnesses(vertex, barrier)
+        || !statistics.isLarge(label)) {
+      return null;
+    }
+    List<Expr> tests = PolicyKey.testsOf(vertex, barrier);
+    if (tests.isEmpty()
+        || tests.stream()
+            .filter(each -> seek == null || !each.equals(seek.condition()))
+            .flatMap(draft::within)
+            .anyMatch(Expr.Subquery.class::isInstance)) {
+      return null;
+    }
+    var shape = new PolicyShape(vertex, label, tests);
+    return shape.isOfKeys()
+        ? shape.alternatives(
+            shape.hidingLabels().stream()
+                .filter(each -> statistics.labels().carriersOf(each).contains(label))
+                .toList())
+        : null;
+  }
+
+  /** How many vertices a scan visits. A seek that has the same indexes watches less, so it wins. */
+  double visitsOfScan(PatternVertex node) {
+    double all = statistics.vertices(node.label());
+    boolean isSought =
+        anchors.stream().anyMatch(each -> each.seek.node().equals(node) && each.needs.isEmpty());
+    return isSought || hasOwnAnchor() || alternativesOf(node, null) == null
+        ? all
+        : Math.min(all, narrowed(node, "", all));
+  }
+
   /** Whether a condition is a {@link PolicyKey} of a vertex. */
   static boolean isKey(Expr condition, Variable vertex, Barrier barrier) {
     return barrier.hidesAny()
@@ -116,12 +160,13 @@ final class Starts {
         && PolicyKey.in(condition, vertex) != null;
   }
 
-  /** The filters that indexes prefixed by a seek's key could answer, the narrowest kinds first. */
-  List<Move.Seek> filtersWithin(Move.Seek key) {
+  /**
+   * The filters that indexes prefixed by a policy's keys could answer, the narrowest kinds first.
+   */
+  List<Move.Seek> filtersWithin(PatternVertex node) {
     return sealedSeeks.stream()
         .filter(each ->
-            each.node().equals(key.node())
-                && !variablesOf(each.value()).contains(key.node().variable()))
+            each.node().equals(node) && !variablesOf(each.value()).contains(node.variable()))
         .sorted(Comparator.comparingDouble(this::shareKeptBy))
         .toList();
   }
@@ -138,11 +183,17 @@ final class Starts {
 
   /** A seek by a key visits only the vertices that its prefixed indexes find. */
   private Anchor narrowed(Anchor anchor) {
-    PatternVertex node = anchor.seek.node();
+    Move.Seek seek = anchor.seek;
+    return prefixesIndexes(seek) || alternativesOf(seek.node(), seek) != null
+        ? new Anchor(seek, narrowed(seek.node(), seek.property(), anchor.visits), anchor.needs)
+        : anchor;
+  }
+
+  private double narrowed(PatternVertex node, String key, double all) {
     Set<Variable> unbound = MoveOrder.newVariables(match);
     double share = 1;
-    for (Move.Seek filter : filtersWithin(anchor.seek)) {
-      if (!filter.property().equals(anchor.seek.property())
+    for (Move.Seek filter : filtersWithin(node)) {
+      if (!filter.property().equals(key)
           && Collections.disjoint(variablesOf(filter.value()), unbound)) {
         share = Math.min(share, shareKeptBy(filter));
       }
@@ -157,9 +208,9 @@ final class Starts {
               && own.stream().anyMatch(other -> other.isUpper && other.side.equals(bound.side));
       share = Math.min(share, isClosed ? CLOSED_RANGE_SHARE : OPEN_RANGE_SHARE);
     }
-    double visits = Math.max(FEW_WITH_TERM, share * anchor.visits);
+    double visits = Math.max(FEW_WITH_TERM, share * all);
     boolean ranks = draft.lateReads.ranks(node.variable());
-    return new Anchor(anchor.seek, ranks ? Math.min(visits, RANKED_ROWS) : visits, anchor.needs);
+    return ranks ? Math.min(visits, RANKED_ROWS) : visits;
   }
 
   /** Whether it has a vertex that is bound already, or is named by its id. */

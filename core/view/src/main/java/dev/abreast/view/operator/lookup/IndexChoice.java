@@ -34,9 +34,9 @@ record IndexChoice(@Nullable Index filter, @Nullable Index order) {
           new IndexDefinition(label, measures.stream().map(Measure::field).toList()), measures);
     }
 
-    /** The same within each value of a key. */
-    static Index prefixed(Name label, Name key, Measure measure) {
-      return new Index(IndexDefinition.prefixed(label, key, measure.field()), List.of(measure));
+    /** Its only field. */
+    IndexDefinition.Field field() {
+      return definition.fields().getFirst();
     }
 
     @Override
@@ -53,9 +53,12 @@ record IndexChoice(@Nullable Index filter, @Nullable Index order) {
    * or most, so a ranking then wants both indexes.
    */
   static IndexChoice of(Name label, List<Condition> tests, @Nullable Screen screen) {
+    return of(label, tests, screen == null ? List.of() : screen.measures());
+  }
+
+  private static IndexChoice of(Name label, List<Condition> tests, List<Measure> ranked) {
     var bounds = new Bounds();
     tests.forEach(test -> bounds.add(test.constraint()));
-    List<Measure> ranked = screen == null ? List.of() : screen.measures();
     Index order = ranked.isEmpty() ? null : Index.of(label, ranked);
     List<Measure> closed = bounds.closed();
     if (!closed.isEmpty()) {
@@ -69,16 +72,16 @@ record IndexChoice(@Nullable Index filter, @Nullable Index order) {
   }
 
   /**
-   * Those for a seek by a key with many vertices, which have that key as their prefix. They follow
-   * from the text alone, since a sample would tell of the vertices with other keys.
+   * Those that a seek wants behind each {@link KeyPrefix}. They follow from the text alone, since a
+   * sample would tell of the vertices with other keys.
    */
-  static IndexChoice within(Name label, Name key, List<Condition> tests, @Nullable Screen screen) {
-    Index filter = of(label, tests, screen).filter;
+  static IndexChoice within(Name label, List<Condition> tests, @Nullable Screen screen) {
+    List<Measure> ranked = screen == null ? List.of() : screen.measuresOfVisible();
+    Index filter = of(label, tests, ranked).filter;
     Measure bounded = filter == null ? null : filter.measures.getFirst();
-    List<Measure> ranked = screen == null ? List.of() : screen.measures();
     return new IndexChoice(
-        bounded != null && bounded.axis() == Axis.RANK ? Index.prefixed(label, key, bounded) : null,
-        ranked.size() == 1 ? Index.prefixed(label, key, ranked.getFirst()) : null);
+        bounded != null && bounded.axis() == Axis.RANK ? Index.of(label, List.of(bounded)) : null,
+        ranked.size() == 1 ? Index.of(label, ranked) : null);
   }
 
   private static final class Bounds {

@@ -8,10 +8,8 @@ import dev.abreast.graph.Axis;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexLookups;
-import dev.abreast.graph.Interval;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Terms;
-import dev.abreast.model.Ranks;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.operator.Run;
 import java.util.ArrayList;
@@ -20,27 +18,21 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of a seek's tests that an index prefixed by the seek's key can answer: a property must have
+ * One of a seek's tests that indexes with its {@link KeyPrefix}es can answer: a property must have
  * one of some {@link Terms}. The test itself stays, so this only narrows the vertices down.
  */
 public final class TermFilter {
-  private static final Interval ODD = new Interval(Ranks.NULL, Ranks.NULL);
+  /** With so many stretches, it is left to the test. */
+  private static final int MOST_STRETCHES = 1 << 16;
 
-  /** Null for a test of the key's own value, which needs none. */
-  final @Nullable IndexDefinition index;
-
-  final Terms terms;
+  final IndexDefinition.Field field;
 
   /** The text that was typed, if the terms are starts, and else the list of terms. */
   final Code sought;
 
   /** The test is that a term equals a value, or with {@code anyOf}, any of a list. */
-  public TermFilter(
-      String label, String key, String property, Terms terms, Code value, boolean anyOf) {
-    var field = new IndexDefinition.Field(Name.of(property), Axis.HASH, terms);
-    boolean isOfKey = terms == Terms.VALUE && property.equals(key);
-    index = isOfKey ? null : IndexDefinition.prefixed(Name.of(label), Name.of(key), field);
-    this.terms = terms;
+  public TermFilter(String property, Terms terms, Code value, boolean anyOf) {
+    field = new IndexDefinition.Field(Name.of(property), Axis.HASH, terms);
     if (terms.areStarts()) {
       sought = value;
     } else if (terms == Terms.VALUE) {
@@ -50,41 +42,61 @@ public final class TermFilter {
     }
   }
 
-  /**
-   * For the frame's row: some sets of stretches of the index. A vertex with the key that passes or
-   * fails the test is in one stretch of each set. A value that fails gives no set.
-   */
-  List<List<Consumer<Cursor>>> stretches(Run run, Object key) {
-    Object value;
+  /** Whether it tests the value of a key in each of some prefixes, and so needs no index. */
+  boolean isOfKeyIn(List<KeyPrefix> prefixes) {
+    return prefixes.stream().allMatch(each -> !each.isExact || each.placeOf(field) >= 0);
+  }
+
+  /** The terms for the frame's row, or the text that was typed. It is EVERY if that fails. */
+  @Nullable Object valueFor(Run run) {
     try {
-      value = sought.scalar().eval(run);
+      return sought.scalar().eval(run);
     } catch (QueryError _) {
-      return List.of();
+      return SeekStep.EVERY;
     }
+  }
+
+  /** Whether a group's own key fails the test. */
+  boolean rulesOut(KeyPrefix.Group group, @Nullable Object value) {
+    int place = group.prefix().isExact ? group.prefix().placeOf(field) : -1;
+    if (place < 0 || SeekStep.EVERY.equals(value)) {
+      return false;
+    }
+    Object key = group.values().get(place);
+    return key == null || !Lists.unwind(value).contains(key);
+  }
+
+  /**
+   * Some sets of stretches of indexes. A vertex of the groups that passes or fails the test is in
+   * one stretch of each set. A value that fails gives no set.
+   */
+  List<List<Consumer<Cursor>>> stretches(
+      IndexLookups lookups, List<KeyPrefix.Group> groups, @Nullable Object value) {
     if (SeekStep.EVERY.equals(value)) {
       return List.of();
     }
-    if (index == null) {
-      return Lists.unwind(value).contains(key) ? List.of() : List.of(List.of());
-    }
-    IndexLookups lookups = run.graph().indexes();
-    if (terms.areStarts()) {
-      List<String> starts = value instanceof String text ? terms.startsIn(text) : List.of();
+    if (field.terms().areStarts()) {
+      List<String> starts = value instanceof String text ? field.terms().startsIn(text) : List.of();
       return starts.stream()
-          .map(start ->
-              List.of(within(lookups, key, Interval.ofStart(start)), within(lookups, key, ODD)))
+          .map(start -> withAny(lookups, groups, List.of(start, Terms.ODD)))
           .toList();
     }
-    List<Consumer<Cursor>> any = new ArrayList<>();
-    for (Object term : Lists.unwind(value)) {
-      List<Object> tuple = List.of(key, requireNonNull(term));
-      any.add(cursor -> lookups.verticesWith(index, tuple, cursor));
-    }
-    return List.of(any);
+    List<?> terms = Lists.unwind(value);
+    return groups.size() > 1 && (long) groups.size() * terms.size() > MOST_STRETCHES
+        ? List.of()
+        : List.of(withAny(lookups, groups, terms));
   }
 
-  private Consumer<Cursor> within(IndexLookups lookups, Object key, Interval interval) {
-    return cursor ->
-        lookups.verticesWithin(requireNonNull(index), List.of(key), interval, false, cursor);
+  private List<Consumer<Cursor>> withAny(
+      IndexLookups lookups, List<KeyPrefix.Group> groups, List<?> terms) {
+    List<Consumer<Cursor>> any = new ArrayList<>();
+    for (KeyPrefix.Group group : groups) {
+      if (group.prefix().isExact) {
+        terms.forEach(term -> any.add(group.with(lookups, field, requireNonNull(term))));
+      } else {
+        any.add(group.whole(lookups));
+      }
+    }
+    return any;
   }
 }
