@@ -1,5 +1,6 @@
 package dev.abreast.view;
 
+import dev.abreast.model.Point;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
@@ -162,6 +163,7 @@ final class GroupIndexesTest {
           search(l.code, 'c424') RETURN l.id
           'C4242' IN l.codes RETURN l.id
           l.at >= 4242 AND l.at < 4260 RETURN l.id
+          point.distance(l.site, point({x: 40, y: 40})) < 2 RETURN l.id
           l.at > 0 RETURN l.id ORDER BY l.at DESC LIMIT 10
           l.tenant = $auth.tenant RETURN l.id ORDER BY l.code LIMIT 10
           search(l.code, 'c') RETURN l.id ORDER BY l.at LIMIT 10
@@ -237,6 +239,8 @@ final class GroupIndexesTest {
                 "l.due = u.due",
                 "l.due > u.due",
                 "toLower(l.name) = u.name",
+                "point.distance(l.place, point({x: $low, y: $high})) < 20",
+                "point.withinBBox(point({x: l.x, y: l.due}), point({x: 0, y: 9}), point({x: $high, y: $low}))",
                 "l.due IS NULL",
                 "l.owner = 'ann'",
                 "l.due < timestamp() / 100",
@@ -345,6 +349,7 @@ final class GroupIndexesTest {
         Map<String, Object> values =
             new HashMap<>(
                 Map.of("tenant", "bolt", "at", at, "code", "C" + at, "codes", List.of("C" + at)));
+        values.put("site", Point.cartesian(at % 70, Math.floor(at / 70.0)));
         values.putAll(Map.of("owner", "ann", "public", at % 2 == 0, "readers", List.of("ann")));
         changes.add(new Change.Put(new VertexId("Load", LOADS + at), Update.setting(values)));
       }
@@ -441,6 +446,9 @@ final class GroupIndexesTest {
       values.put("ref", random.nextInt(10) == 0 ? value(random) : ref(random));
       String words = WORDS.get(random.nextInt(6)) + " " + WORDS.get(random.nextInt(6));
       values.put("goods", random.nextInt(40) == 0 ? pick(random, TOO_MANY_WORDS, 5L) : words);
+      values.put("x", random.nextInt(20) == 0 ? null : random.nextLong(100));
+      Point place = Point.cartesian(random.nextInt(100), random.nextInt(100));
+      values.put("place", random.nextInt(1000) == 0 ? "nowhere" : place);
       values.put("name", random.nextInt(20) == 0 ? null : ref(random));
       values.put("tags", random.nextInt(300) == 0 ? 5L : List.of(words.split(" ", -1)));
       Map<String, Boolean> labels = hasSecrets ? Map.of("Secret", isSecret) : Map.of();

@@ -50,6 +50,11 @@ public sealed interface IndexKeyLayout
       return true;
     }
 
+    /** Fills in the entry of a number on an axis other than that of ranks. */
+    static void fileAt(long number, int vertex, IndexEntry out) {
+      start(number, null, out).finish(vertex);
+    }
+
     /** Moves an entry that is in no group into the one with these values, if there are any. */
     static void group(List<? extends @Nullable Object> values, IndexEntry entry) {
       if (!values.isEmpty()) {

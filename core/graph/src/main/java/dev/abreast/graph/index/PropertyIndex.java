@@ -1,5 +1,6 @@
 package dev.abreast.graph.index;
 
+import dev.abreast.graph.Axis;
 import static dev.abreast.graph.layout.LongValue.sampleOf;
 
 import dev.abreast.graph.IndexDefinition;
@@ -242,9 +243,23 @@ public final class PropertyIndex {
       out.ofEdge(subject);
       return has;
     }
+    if (definition.isOfOrder()) {
+      fileInOrder(first, (int) subject, out);
+      return true;
+    }
     Object second = definition.isOfBoxes() ? sampleOf(valueOf.apply(fields.getLast())) : null;
     return keyLayout.file(
         definition.isOfValues() ? first : sampleOf(first), second, (int) subject, out);
+  }
+
+  /** Fills in an entry by the value of the last field alone. */
+  private void fileInOrder(@Nullable Object value, int vertex, IndexEntry out) {
+    Axis axis = definition.fields().getLast().axis();
+    if (axis.isOfCoordinates()) {
+      IndexKeyLayout.InOrder.fileAt(axis.of(sampleOf(value)), vertex, out);
+    } else {
+      keyLayout.file(sampleOf(value), null, vertex, out);
+    }
   }
 
   private boolean fileByAll(Function<Field, @Nullable Object> valueOf, int vertex, IndexEntry out) {
@@ -313,7 +328,7 @@ public final class PropertyIndex {
       return keyLayout.file(keys.getFirst(), null, vertex, out);
     }
     boolean isHashed = definition.isForLookups() && !definition.terms().areStarts();
-    keyLayout.file(isHashed ? null : sampleOf(keys.getLast()), null, vertex, out);
+    fileInOrder(isHashed ? null : keys.getLast(), vertex, out);
     IndexKeyLayout.InOrder.group(isHashed ? keys : keys.subList(0, keys.size() - 1), out);
     return !isHashed || keys.getLast() != null;
   }

@@ -34,7 +34,11 @@ record IndexChoice(@Nullable Index filter, @Nullable Index order) {
           new IndexDefinition(label, measures.stream().map(Measure::field).toList()), measures);
     }
 
-    /** Its only field. */
+    boolean isOfPlaces() {
+      return measures.getFirst().axis().isOfCoordinates();
+    }
+
+    /** Its only field, unless it is of places. */
     IndexDefinition.Field field() {
       return definition.fields().getFirst();
     }
@@ -73,14 +77,14 @@ record IndexChoice(@Nullable Index filter, @Nullable Index order) {
 
   /**
    * Those that a seek wants behind each {@link KeyPrefix}. They follow from the text alone, since a
-   * sample would tell of the vertices with other keys.
+   * sample would tell of the vertices with other keys. So would the squares of an index of boxes,
+   * and a place gets an index for each of its coordinates instead.
    */
   static IndexChoice within(Name label, List<Condition> tests, @Nullable Screen screen) {
     List<Measure> ranked = screen == null ? List.of() : screen.measuresOfVisible();
     Index filter = of(label, tests, ranked).filter;
-    Measure bounded = filter == null ? null : filter.measures.getFirst();
     return new IndexChoice(
-        bounded != null && bounded.axis() == Axis.RANK ? Index.of(label, List.of(bounded)) : null,
+        filter == null || filter.isOfPlaces() ? filter : Index.of(label, filter.measures.subList(0, 1)),
         ranked.size() == 1 ? Index.of(label, ranked) : null);
   }
 
