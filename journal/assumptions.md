@@ -24,7 +24,9 @@ The rest follow from the tree that is planned, which no later pass changes.
 | Indexes prefixed by a policy's key | the key alone decides what is visible | `PolicyKey.deciding`, and `Holdback.findsOnlyVisible` at the seek itself |
 | | a key that fails leads to no vertex | `SeekStep.keysToSeek`, and `Tuples` in commits |
 | | the lookup itself makes each test that narrows it, from the row that it keeps | `isTestedByLookup`, `SeekStep.usePrefixedIndexes` and `walksAlikeForAllRows` |
-| | no further label hides a vertex with the key | the labels in use, which a view's policies name. A commit asks as it runs (`Move.UnlessCarried`) |
+| | a further label that may hide a vertex is one of the keys | the labels in use, which a view's policies name. A commit asks as it runs (`UnionWalk`, `Move.UnlessCarried`) |
+| Indexes prefixed by each alternative of a policy | every vertex of an exact group is visible, and every visible one is in some group | `PolicyShape`. The lookup still tests the policy, so a wrong group can't show a row. `GroupIndexesTest` and `LookupsUnderPolicyTest` compare rows and work |
+| | no sieve picks by a hidden value | the lookup stays sealed, and only `IndexSearch` reads `withheldTests`. A walk holds at most 4,096 groups, 65,536 stretches and a bit for each vertex. A vertex has at most 2,048 entries in an index, and 256 in a commit's |
 | Policies narrowed by the ends of edges | no edge of the type has had another label at that end | `ListOwners`, which the writer tells before it publishes. `DefinitionHistory` then gives other policies, and each group checks those before it pushes. It keeps two names for each type that has a policy |
 | A key without the claims of dropped tests | no plan reads an argument that its tree lacks | `Shape.readsArgument`, on the final tree. A query with a searched form keeps all |
 | Common and own parts under a policy | each visible row is in exactly one part, and the common one comes to no hidden row | the own part's `NOT` of the common alternatives, and the witnesses that `HubPermission` adds. `PermissionModelsTest` checks rows and work |

@@ -1,6 +1,5 @@
 package dev.abreast.view;
 
-import dev.abreast.model.Point;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
@@ -15,6 +14,7 @@ import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
+import dev.abreast.model.Point;
 import dev.abreast.model.Rows;
 import dev.abreast.model.TextRanks;
 import dev.abreast.model.Update;

@@ -1,8 +1,8 @@
 package dev.abreast.graph.index;
 
-import dev.abreast.graph.Axis;
 import static dev.abreast.graph.layout.LongValue.sampleOf;
 
+import dev.abreast.graph.Axis;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.IndexDefinition.Field;
 import dev.abreast.graph.Terms;

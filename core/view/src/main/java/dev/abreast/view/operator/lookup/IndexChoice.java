@@ -84,7 +84,9 @@ record IndexChoice(@Nullable Index filter, @Nullable Index order) {
     List<Measure> ranked = screen == null ? List.of() : screen.measuresOfVisible();
     Index filter = of(label, tests, ranked).filter;
     return new IndexChoice(
-        filter == null || filter.isOfPlaces() ? filter : Index.of(label, filter.measures.subList(0, 1)),
+        filter == null || filter.isOfPlaces()
+            ? filter
+            : Index.of(label, filter.measures.subList(0, 1)),
         ranked.size() == 1 ? Index.of(label, ranked) : null);
   }
 
