@@ -349,7 +349,7 @@ final class GroupIndexesTest {
         Map<String, Object> values =
             new HashMap<>(
                 Map.of("tenant", "bolt", "at", at, "code", "C" + at, "codes", List.of("C" + at)));
-        values.put("site", Point.cartesian(at % 70, Math.floor(at / 70.0)));
+        values.put("site", Point.cartesian((double) (at % 70), Math.floor(at / 70.0)));
         values.putAll(Map.of("owner", "ann", "public", at % 2 == 0, "readers", List.of("ann")));
         changes.add(new Change.Put(new VertexId("Load", LOADS + at), Update.setting(values)));
       }
@@ -439,7 +439,10 @@ final class GroupIndexesTest {
       boolean isHidden = tenant.equals("acme") || (isSecret && common.nextBoolean());
       Random random = isHidden ? hidden : common;
       var _ = isHidden ? secret.add(id) : secret.remove(id);
-      Map<String, Object> values = new HashMap<>(access(isHidden));
+      Map<String, Object> values = new HashMap<>(access(tenant.equals("acme")));
+      if (isHidden) {
+        values.replace("owner", "cleo", "bob");
+      }
       values.put("deleted", common.nextInt(9) == 0 ? 0L : null);
       values.put("tenant", tenant);
       values.put("due", random.nextInt(20) == 0 ? null : value(random));

@@ -139,7 +139,9 @@ public final class KeyPrefix {
       }
       tuples = longer;
     }
-    tuples.forEach(tuple -> groups.add(new Group(this, tuple)));
+    for (List<@Nullable Object> tuple : tuples) {
+      groups.add(new Group(this, tuple));
+    }
     return true;
   }
 
