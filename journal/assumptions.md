@@ -104,7 +104,6 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | [A ranked hop](ranked-hops.md) | the rows that it leaves out come later in the order, and would not fail | ranks that never go against the order, and the checks of `Ranking` on each listing. `RankedHopsTest` compares it with level 6. Its list counts against the commit's memory |
 | | only the columns that it has read can bring one of those rows forward | `RacingListingsTest` and `ReadSetTest` |
 | `PlainParameters` | it reads a text as the parser does, or not at all | `PlainParametersTest`, on whole, cut and damaged texts. It keeps nothing |
-| [A backup of a stalled run](stalled-deciders.md) | the stalled worker writes nothing that the backup or the settling thread relies on | a new `Attempt` for it, in `SequencerTest` and `RacingListingsTest`. The threshold is 3 when shrunk |
 
 ## The archive
 

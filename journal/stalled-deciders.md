@@ -1,5 +1,7 @@
 # A decider that loses its core
 
+**This was built, showed no clear gain, and was taken out again.** Commit `2a36ecb8` has the code.
+
 ## The problem
 
 Commits are settled in their order. On a crowded machine, the leader's deciders ran on 1.6 cores while they waited 3.2 cores' worth, and a worker that loses its core holds up to 16 commits that all later ones wait for.

@@ -68,26 +68,6 @@ final class SequencerTest {
   }
 
   @Test
-  void anotherWorkerRunsTheCommitsOfOneThatHasStalled() {
-    List<Outcome> first = leader.submit(cypher(COUNT));
-    Runnable stalled = leader.tasks.removeFirst();
-    List<Outcome> last = first;
-    for (int i = 0; i < COMMITS; i++) {
-      last = leader.submit(cypher(COUNT));
-      leader.runTasks();
-    }
-    leader.finish();
-
-    assertThat(returned(first)).isEqualTo(1L);
-    assertThat(returned(last)).isEqualTo(COMMITS + 1L);
-    assertThat(counts.backups.sum()).isOne();
-
-    stalled.run();
-    assertThat(leader.finish()).isZero();
-    assertThat(first).hasSize(1);
-  }
-
-  @Test
   void additionsToOneCounterRunOnlyOnce() {
     for (int i = 0; i < COMMITS; i++) {
       leader.submit(cypher("MATCH (t:Truck {id: 1}) SET t.km = t.km + 3"));

@@ -21,15 +21,6 @@ final class Attempt {
   /** Whether it waits for a worker, or is with one. The sequencer's lock guards it. */
   boolean isRunning;
 
-  /**
-   * The attempt that has taken its place, because its worker had stalled. Nothing that this one
-   * comes to counts then.
-   */
-  volatile @Nullable Attempt backup;
-
-  /** Not a backup itself, nor one whose worker is only slow, since each run pays for its steps. */
-  volatile boolean mayBeBackedUp = true;
-
   /** Whether a worker had no room for its ruling. It then runs at its turn. */
   boolean isPutOff;
 
@@ -131,7 +122,7 @@ final class Attempt {
   /** Takes a ruling, and tells the forecast. */
   void setRuling(@Nullable Ruling next) {
     ruling = next;
-    if (forecast != null && next != null && backup == null) {
+    if (forecast != null && next != null) {
       forecast.expect(this, next.content());
     }
   }
@@ -177,32 +168,6 @@ final class Attempt {
   /** Whether a worker's ruling holds only at the time that it was made for. */
   boolean hasReadClock() {
     return ruling != null && ruling.timeMillis().isPresent();
-  }
-
-  /** Makes its {@link #backup}, which shares nothing that a worker writes. */
-  Attempt backUp() {
-    Attempt next = again(false);
-    next.mayBeBackedUp = false;
-    next.isRunning = true;
-    next.isDecidedHere = true;
-    next.wasRenewed = wasRenewed;
-    next.isHeldBack = isHeldBack;
-    next.needsItsTime = needsItsTime;
-    next.earliestMillis = earliestMillis;
-    next.timeMillis = timeMillis;
-    next.order = order;
-    backup = next;
-    return next;
-  }
-
-  /** Its worker has done with it. */
-  void endRun() {
-    isRunning = false;
-    if (backup != null) {
-      // What the forecast has at its place is the backup's.
-      forecast = null;
-      dropRuling();
-    }
   }
 
   /** A fresh attempt at the same commit. */

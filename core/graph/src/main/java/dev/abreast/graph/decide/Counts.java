@@ -10,9 +10,6 @@ public final class Counts {
   /** Runs at the commit's own place, one at a time: after a conflict, or for a long commit. */
   public final LongAdder secondRuns = new LongAdder();
 
-  /** Commits that one worker ran in the place of another, which had stalled. */
-  public final LongAdder backups = new LongAdder();
-
   /** Times that a commit, and all behind it, had to wait until those before it had applied. */
   public final LongAdder waits = new LongAdder();
 

@@ -1,7 +1,6 @@
 package dev.abreast.graph.decide;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Envelope;
@@ -10,7 +9,6 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.Turn;
 import dev.abreast.graph.Verdicts;
-import dev.abreast.graph.memory.Scale;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
@@ -39,9 +37,6 @@ final class Plan {
   /** So that the first of many commits need not wait for the last. */
   private static final int SETTLED_AT_ONCE = 32;
 
-  /** A worker counts as stalled once another has run a commit that is this much later. */
-  private static final int STALLED_BY = Scale.of(24, 3);
-
   /** Null below feature level 7, where the log runs queries itself. */
   final @Nullable Settler settler;
 
@@ -66,10 +61,6 @@ final class Plan {
 
   /** How many commits it has that lack an outcome. */
   int open;
-
-  // The orders of the last commit that was handed out for workers, and of the last that one took.
-  long lastHandedOut;
-  long lastBegun;
 
   int entriesInLog;
   boolean isSettling;
@@ -201,41 +192,6 @@ final class Plan {
       finished.add(attempt);
     }
     return finished;
-  }
-
-  /**
-   * Takes the first commits in line from a worker that has stalled, mostly for lack of a core, and
-   * returns their backups for the caller to run. Each commit gets only one, and none while the
-   * caller has other work to go on with.
-   *
-   * @param order that of a commit which the caller has just run
-   */
-  List<Attempt> takeOver(long order, int most) {
-    Attempt first = line.peek();
-    if (lastBegun < lastHandedOut || isSettling || first == null || !isStalled(first, order)) {
-      return List.of();
-    }
-    List<Attempt> backups = new ArrayList<>();
-    for (Iterator<Attempt> rest = line.iterator(); rest.hasNext() && backups.size() < most; ) {
-      Attempt attempt = rest.next();
-      if (isStalled(attempt, order)) {
-        backups.add(attempt.backUp());
-      }
-    }
-    swapInBackups(line);
-    swapInBackups(timed);
-    return backups;
-  }
-
-  private static boolean isStalled(Attempt attempt, long order) {
-    return attempt.isRunning && attempt.mayBeBackedUp && order - attempt.order >= STALLED_BY;
-  }
-
-  private static void swapInBackups(ArrayDeque<Attempt> attempts) {
-    for (int left = attempts.size(); left > 0; left--) {
-      Attempt attempt = attempts.remove();
-      attempts.add(requireNonNullElse(attempt.backup, attempt));
-    }
   }
 
   /** Verdicts count only at their revision, so nothing may pass a commit that has them. */
