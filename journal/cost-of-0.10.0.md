@@ -47,6 +47,19 @@ We have no latencies, rates, cores of the nodes, exit codes, or counts of violat
 
 Its runs with churn were longer in two turns of three, but the host then took 44% and 29% of the machine. The quietest such run of each build took 169 s. That neither shows a regression nor rules one out.
 
+## A second attempt
+
+We ran the churn again with 30 s measured, on `792c21d7` and `ee6f08f2` in turn. That build had none of the later work on churn. No run had a violation, and the host stole 4 to 12 s of each.
+
+| | 0.9.3 | `ee6f08f2` |
+| --- | --- | --- |
+| `fresh` p99, ms | 13,443, 10,871, 8,716 | 11,715, 9,822, 7,823 |
+| commits/s | 23,845, 25,112, 25,868 | 25,174, 25,938, 26,354 |
+| a changed panel's p99, ms | 273, 211, 237 | 540, 468, 463 |
+| a new console's p99, ms | 289, 266, 271 | 381, 350, 338 |
+
+Both collapsed on 21.2 to 21.5 cores, so we claim no gain. We never found why changed panels were slower. The work on [changing a panel](changing-a-panel.md) has since made them faster than on 0.9.3.
+
 ## What went wrong
 
 The summary asked each field of `churn` for its `p99`, and one field is an array. A small trial beforehand used the same summary, but we checked only that it had a report and an intact archive, and never read its output.

@@ -37,3 +37,13 @@ The tests of `core/view` run in nine JVMs, one class at a time, so a long class 
 A profile put three quarters of that method in the range with which it fills a commit's budget. The range ends at a float, so that it is paid for and then refused. But whole floats had since come to be accepted, and each probe walked up to 500,000 elements twice. It also paid twice for each, which halved the measure's resolution. The end now has a fraction, and a test asserts the refusal. That method has a class of its own, and `LeewayTest` is split in two.
 
 We expected the naive evaluator to be the waste elsewhere. It is 43% to 77% of the tests of paths, but only 18% to 30% of the samples that we took of `LeewayTest`, `AgreementTest` and `CalendarTest`, where the rest is the product. Listing each vertex's edges once and copying chains without streams took 30 seeds of `MeetingTest` from 13.7 and 14.4 s of CPU to 13.2 and 12.8. That is too little to make the evaluator less plain, so we dropped it.
+
+## Long browser scripts, and the work of starting
+
+CI refused a commit that had passed here, because two browser scripts ran out of time. Each plays over a dozen scenes under one deadline of 180 s. They had taken 91 to 185 s here with their clusters' starts, and we had not looked.
+Each scene now has that deadline, and each wait within a scene keeps its 60 s.
+
+The acceptance tests are slow because they start thousands of JVMs. An archive of the loaded classes took a lone node's start and first query from 8.1 and 8.2 s of CPU to 4.6 and 4.9, and a command from 2.6 and 2.9 to 2.0 and 2.1.
+It fits only the JDK and the jars that made it, so `./test` makes it after the build, and no release carries it.
+
+The jobs with a low priority were pinned to cores too, and the longest shared the acceptance tests' cores while others were idle. They now run on any core.
