@@ -27,4 +27,4 @@ So a new team may have any admin, and a new folder may lie in a new one. But not
 A condition that should let anyone found a team by value has to say so, with `OR NOT EXISTS {...}`. The grounded form then finds no stored grant, and holds.
 
 ## Test
-`WritePoliciesTest.aCommitCannotGiveItselfTheRightThatItNeeds`. The oracle of `RandomWritePoliciesTest` doesn't compute the grounded form. It accepts such a refusal only if a written vertex fails without the commit's other changes.
+`WritePoliciesTest.aCommitCannotGiveItselfTheRightThatItNeeds`. The oracle of `RandomWritePoliciesTest` doesn't compute the grounded form. It accepts such a refusal only if a written vertex fails without the commit's other changes, and is stored or has a stored neighbor with a second edge to something new.

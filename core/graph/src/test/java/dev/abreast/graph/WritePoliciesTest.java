@@ -95,6 +95,17 @@ final class WritePoliciesTest {
                   "RUNS",
                   "true",
                   "EXISTS { (:Bot {id: $auth.sub})-[:RUNS]->(:Team {id: endNode(this).id}) }"),
+              new Definition.Policy(
+                  true,
+                  "OWNS",
+                  "true",
+                  "endNode(this) IN [(:Bot {id: $auth.sub})-[:OWNS]->(t) | t]"),
+              new Definition.Policy(
+                  false,
+                  "Crew",
+                  "true",
+                  "this.id IN COLLECT { MATCH (:Bot {id: $auth.sub})-[:OWNS]->(c:Crew) RETURN c.id }"
+                      + " OR this.parent IN [(:Bot {id: $auth.sub})-[:OWNS]->(c:Crew) | c.parent]"),
               new Definition.Policy(true, "AT", "true").restated(),
               new Definition.Policy(true, "SEES", "true").restated(),
               new Definition.Policy(true, "LIKES", "true", "startNode(this).id = $auth.sub")));
@@ -186,6 +197,10 @@ final class WritePoliciesTest {
           MATCH (t:Team {id: 3}) UNWIND [1, 2] AS i CREATE (:Seat {user: 'ann'})-[:AT]->(t) @ Seat
           MATCH (t:Team {id: 3}) CREATE (:Bot {id: 'ann'})-[:RUNS]->(t) @ RUNS
           CREATE (:Bot {id: 'ann'})-[:RUNS]->(t:Team {id: 4})<-[:RUNS]-(:Bot {id: 'bo'}) @
+          CREATE (:Bot {id: 'ann'})-[:OWNS]->(:Crew {id: 1})<-[:OWNS]-(:Bot {id: 'bo'}) @
+          MATCH (t:Team {id: 3}) CREATE (:Bot {id: 'ann'})-[:OWNS]->(t) @ OWNS
+          MATCH (t:Team {id: 3}) CREATE (:Crew {id: 3})<-[:OWNS]-(:Bot {id: 'ann'})-[:OWNS]->(t) @ OWNS
+          CREATE (:Bot {id: 'ann'})-[:OWNS]->(:Crew {id: 1, parent: 7}), (:Crew {id: 2, parent: 7}) @ Crew
           MATCH (u:User {id: 'ann'}) CREATE (u)-[:IN {role: 'admin'}]->(:Team {id: 4}), (:Job {team: 4}) @
           MATCH (u:User {id: 'ann'}) CREATE (u)-[:SEES]->(:Folder)<-[:AT]-(:Folder) @
           MATCH (f:Folder {id: 1}) CREATE (f)<-[:AT]-(:Folder)<-[:AT]-(:Folder) SET f.n = 1 @

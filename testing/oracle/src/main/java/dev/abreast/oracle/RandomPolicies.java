@@ -232,11 +232,29 @@ public final class RandomPolicies {
       vertices.put(vertex.id(), requireNonNull(after.vertices().get(vertex.id())));
       NaiveGraph alone = partOf(before, vertices, new LinkedHashMap<>(before.edges()));
       var one = new Member("MATCH (this)", Map.of("it", String.valueOf(row.getLast())));
-      if (conditionsOf(vertex).anyMatch(each -> !allows(each, one, alone))) {
+      if (conditionsOf(vertex).anyMatch(each -> !allows(each, one, alone))
+          && (before.vertices().containsKey(vertex.id())
+              || leadsPastStoredToNew(vertex.id(), before, after))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A new vertex may rest on new edges, unless its two hops go to a stored one and a new one. */
+  private static boolean leadsPastStoredToNew(VertexId start, NaiveGraph before, NaiveGraph after) {
+    return neighborsOf(start, after)
+        .filter(before.vertices()::containsKey)
+        .anyMatch(stored ->
+            neighborsOf(stored, after).filter(id -> !before.vertices().containsKey(id)).count()
+                > 1);
+  }
+
+  /** The far end of each of its edges. */
+  private static Stream<VertexId> neighborsOf(VertexId vertex, NaiveGraph graph) {
+    return graph.edges().keySet().stream()
+        .filter(edge -> edge.from().equals(vertex) || edge.to().equals(vertex))
+        .map(edge -> edge.from().equals(vertex) ? edge.to() : edge.from());
   }
 
   /** Whether each end of a new or changed edge still passes the conditions that it passed. */

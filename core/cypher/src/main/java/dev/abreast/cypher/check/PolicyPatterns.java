@@ -1,6 +1,7 @@
 package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.Query;
+import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
@@ -27,6 +28,9 @@ public final class PolicyPatterns {
   private boolean findsAnyLabel;
   private boolean followsAnyType;
 
+  /** The anchors that an IN determines, as {@code t} in {@code this IN [(u)-->(t) | t]}. */
+  private final Set<Variable> sought = new HashSet<>();
+
   /** The policy's own label, or null if it is for edges. */
   private final @Nullable String ownLabel;
 
@@ -44,13 +48,36 @@ public final class PolicyPatterns {
             return grounded(super.match(match));
           }
         };
-    grounded = ((CheckedQuery) condition).with(traversal.block(condition.shape()));
     Parts.of(condition.shape())
         .forEach(part -> {
           if (part instanceof Expr.HasLabel(_, String label)) {
             labels.add(label);
+          } else if (part instanceof Expr.Binary(var operator, Expr value, Expr.Collect(Block list))
+              && operator == BinaryOperator.IN) {
+            noteSought(value, list);
           }
         });
+    grounded = ((CheckedQuery) condition).with(traversal.block(condition.shape()));
+  }
+
+  /** Only the rows that yield the value count, so it determines a vertex as an equality does. */
+  private void noteSought(Expr value, Block list) {
+    Expr yielded = list.columns().getFirst();
+    for (Clause clause : list.clauses().reversed()) {
+      if (clause instanceof Clause.Match match) {
+        for (PatternVertex node : match.nodes()) {
+          if (!node.bound() && names(yielded, value, node, match)) {
+            sought.add(node.variable());
+          }
+        }
+      }
+      if (!(clause instanceof Clause.Let let)) {
+        return;
+      }
+      for (Clause.Binding binding : let.bindings()) {
+        yielded = yielded.equals(binding.variable()) ? binding.value() : yielded;
+      }
+    }
   }
 
   public boolean finds(String label) {
@@ -74,7 +101,7 @@ public final class PolicyPatterns {
     List<Expr> conditions = new ArrayList<>(match.conditions());
     Set<Variable> reached = new HashSet<>();
     for (PatternVertex node : match.nodes()) {
-      if (node.bound() || isAnchored(node, match)) {
+      if (node.bound() || sought.contains(node.variable()) || isAnchored(node, match)) {
         reached.add(node.variable());
       } else {
         findsAnyLabel |= node.label() == null;
