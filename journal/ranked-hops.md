@@ -22,7 +22,7 @@ A statement fails wherever a read does, even on a row that its limit drops. So `
 | sums, differences and products of such values and properties | those columns hold only numbers and nulls, and their largest integers can't overflow |
 | any other, or a policy | none, so the hop lists as before |
 
-If a check fails, the hop lists as before too. Of the edges that it leaves out, the commit has read only those columns, and that their far ends are there. So the argument for serializability is unchanged.
+If a check fails, the hop crosses all the edges of its scan. Of the edges that it leaves out, the commit has read only those columns, and that their far ends are there. So the argument for serializability is unchanged.
 Only the leader's edition does this, and the log's format is the same. `RankedHopsTest` fails without the checks, and `RacingListingsTest` without the key of a far end.
 
 ## What each change gained

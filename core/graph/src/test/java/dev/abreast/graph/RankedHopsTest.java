@@ -109,6 +109,22 @@ final class RankedHopsTest {
     assertThat(Statements.column(overtaken.getFirst())).containsExactly(30L);
   }
 
+  @Test
+  void itListsTheEdgesOnlyOnceThoughItHasToCrossThemAll() {
+    store.run(
+        "CREATE (h:Hub {id: 0}) FOREACH (i IN range(1, 1000) | CREATE (h)-[:R]->(:N {a: i, s: 'x'}))");
+
+    Outcome outcome =
+        store.commit(
+            Statements.commitOf(
+                """
+                UNWIND range(1, 45) AS i MATCH (:Hub {id: 0 * i})-[:R]->(v)
+                WHERE v.b = 7 AND v.s + v.s = 'xy' WITH v ORDER BY v.a LIMIT 1 RETURN v.id
+                """));
+
+    assertThat(outcome).isInstanceOf(Committed.class);
+  }
+
   private void fill(SplittableRandom random, int oddPercent) {
     commitToBoth("MATCH (v) DETACH DELETE v");
     for (int hub = 0; hub < 2; hub++) {

@@ -46,12 +46,13 @@ final class RankedExpansion implements Pattern.Step {
     List<Edge> edges = new ArrayList<>(USUAL_EDGES);
     LongArrayList ranks = new LongArrayList(USUAL_EDGES);
     // A shared value alone may show that a scan would be in vain, as a duration in a sum does.
-    boolean mayFail = mayFail(matcher, summaries);
-    if (!mayFail) {
-      scan(matcher, summaries, edges, ranks);
-    }
-    if (mayFail || mayFail(matcher, summaries)) {
+    if (mayFail(matcher, summaries)) {
       whole.take(matcher);
+      return;
+    }
+    scan(matcher, summaries, edges, ranks);
+    if (mayFail(matcher, summaries)) {
+      whole.takeSome(matcher, matcher.reader.ordered(edges, outgoing), outgoing);
     } else {
       crossInOrder(matcher, edges, ranks.elements());
     }
