@@ -169,7 +169,9 @@ public final class Keys {
   public static long hashOfGroup(List<? extends @Nullable Object> values) {
     long hash = KeyedHash.KEY;
     for (Object value : values) {
-      hash = Hashes.combine(hash, hashOfValue(value, KeyedHash.KEY));
+      // By itself, null has the hash of 0.
+      long own = value == null ? combine(~KeyedHash.KEY, 1) : hashOfValue(value, KeyedHash.KEY);
+      hash = Hashes.combine(hash, own);
     }
     return hash;
   }
