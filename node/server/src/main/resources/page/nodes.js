@@ -166,9 +166,14 @@ function cardsOf(status, voterNames) {
  * and then only their number is known.
  * @param {Status} status
  */
-function silentVoters({ voters, summary }) {
-  const missing = voters.length - summary.voters.length;
-  const unmatched = voters.filter((voter) => !summary.voters.some((p) => p.url?.endsWith(voter)));
+function silentVoters(status) {
+  const { voters, summary } = status;
+  // A new leader's summary may not list this node yet.
+  const isLeftOut =
+    status.role !== "replica" && !summary.voters.some((p) => p.node === status.node);
+  const heard = isLeftOut ? [status, ...summary.voters] : summary.voters;
+  const missing = voters.length - heard.length;
+  const unmatched = voters.filter((voter) => !heard.some((p) => p.url?.endsWith(voter)));
   if (missing <= 0) return [];
   return unmatched.length === missing ? unmatched : [`${missing} of ${voters.join(", ")}`];
 }
