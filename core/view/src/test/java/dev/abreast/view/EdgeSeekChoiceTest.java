@@ -17,8 +17,7 @@ import org.junit.jupiter.api.Test;
 final class EdgeSeekChoiceTest {
   private static final int SELLERS = 20_000;
   private static final String NEARBY =
-      "MATCH (s:Seller)-[o:OFFERS]->(:Shop) WHERE s.x >= 100 AND s.x < 110 AND o.good = %d"
-          + " RETURN s.id";
+      "MATCH (s:Seller)-[o:OFFERS]->(:Shop) WHERE s.x >= 100 AND s.x < 110 AND o.good = 7 RETURN s.id";
 
   @AutoClose private final Warehouse warehouse = new Warehouse(0);
 
@@ -28,7 +27,7 @@ final class EdgeSeekChoiceTest {
       addSeller(seller, seller % 50 == 0 ? 25 : 0, seller / 50 % 40);
     }
 
-    assertThat(plan(7)).doesNotContain("seek -[o:OFFERS]->");
+    assertThat(plan()).doesNotContain("seek -[o:OFFERS]->");
   }
 
   @Test
@@ -37,12 +36,11 @@ final class EdgeSeekChoiceTest {
       addSeller(seller, seller % 10 == 0 ? 1 : 0, seller);
     }
 
-    assertThat(plan(7)).contains("seek -[o:OFFERS]->");
+    assertThat(plan()).contains("seek -[o:OFFERS]->");
   }
 
-  private String plan(long good) {
-    return warehouse.planner.explain(
-        warehouse.key(NEARBY.formatted(good)), warehouse.graph.pinNewest());
+  private String plan() {
+    return warehouse.planner.explain(warehouse.key(NEARBY), warehouse.graph.pinNewest());
   }
 
   private void addSeller(long id, int offers, long good) {

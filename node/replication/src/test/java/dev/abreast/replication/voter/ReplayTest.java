@@ -143,6 +143,13 @@ class ReplayTest extends VotersTestBase {
     voters.start(1);
     Node only = voters.leader();
     only.awaitRevision(0);
+    // A write beside the log must not come in the middle of the leader's own first entry.
+    voters.await(
+        "the first entry to be applied",
+        () ->
+            only.graph.level() == FeatureLevel.NEWEST
+                && only.voter.stats().raft().appliedIndex()
+                    == only.voter.stats().raft().lastIndex());
     only.graph.apply(0, voters.nextCommit(10));
     assertThat(voters.commit(10, 10)).isEqualTo(11);
     only.stop();
