@@ -11,10 +11,15 @@ import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.graph.store.Store;
 import dev.abreast.graph.store.StoreSnapshot;
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Definition;
+import dev.abreast.model.EdgePattern;
+import dev.abreast.model.Failure;
 import dev.abreast.model.VertexId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ListOwnersTest {
@@ -39,6 +44,28 @@ class ListOwnersTest {
 
       assertThat(at.schemaVersion()).isGreaterThan(version);
       assertThat(knewTheType).isFalse();
+    }
+  }
+
+  @Test
+  void thePoliciesNeverTakeARefusedLabelForTheOneThatGetsItsNumber() throws IOException {
+    var misspelt = new VertexId("Trcuk", 1);
+    Map<String, Definition> policy = Map.of("on", new Definition.Policy(true, "ON", "true"));
+    try (Graph first = new Graph()) {
+      first.apply(0, List.of(CommitCodec.defining(policy, true)));
+      first.apply(0, Commit.of(put(LOAD), link(LOAD, "ON", LOAD)));
+      first.apply(0, Commit.of(new Change.Unlink(new EdgePattern(LOAD, "ON", null))));
+      // The copy knows the type, and none of its ends.
+      try (Graph graph = Graphs.load(Graphs.bytes(first.checkpoint(false)), GraphOptions.DEFAULT)) {
+        Commit refused =
+            Commit.of(put(misspelt), link(LOAD, "ON", misspelt), link(LOAD, "ON", truck(1)));
+        assertThat(graph.apply(0, refused)).isInstanceOf(Failure.class);
+        assertThat(graph.definitions().policies().ends().from()).containsEntry("ON", "Load");
+
+        graph.apply(0, Commit.of(put(truck(1)), link(LOAD, "ON", truck(1))));
+
+        assertThat(graph.definitions().policies().ends().to()).containsEntry("ON", "Truck");
+      }
     }
   }
 

@@ -117,8 +117,13 @@ public final class DefinitionHistory {
       return general;
     }
     OtherLabels others = store.otherLabelsInHistory;
+    // An owner may be the number of a refused label, which the next new label takes over.
     long version =
-        others.version() + store.owners.changes() + store.labels.epoch() + store.types.epoch();
+        others.version()
+            + store.owners.changes()
+            + store.labels.acceptedSize()
+            + store.labels.epoch()
+            + store.types.epoch();
     Narrowed known = narrowed;
     if (known == null || known.general != general || known.schemaVersion != version) {
       Set<String> mixed = new HashSet<>(others.all().toList());
@@ -143,7 +148,8 @@ public final class DefinitionHistory {
       Names.Entry entry = store.types.find(Name.of(type));
       int label =
           entry == null ? -1 : store.owners.onlyLabel(EdgeLists.code(entry.number, direction));
-      if (label >= 0) {
+      // Any other number may get a new name while it is being read.
+      if (label >= 0 && label < Names.PERMANENT) {
         labels.put(type, store.labels.get(label).name.text());
       }
     }
