@@ -32,6 +32,14 @@ final class HiddenValuesTest {
         (e)<-[:AT {price: 617}]-(:Load {id: i, firm: 1, owner: 'bob', name: 'Lot 617', price: 617})-[:AT {price: 617}]->(d)
       """;
 
+  /** A depot has fewer loads than a user, so a plan comes to a load before it knows the owner. */
+  private static final String SMALL_DEPOTS =
+      """
+      UNWIND range(0, 99) AS i
+      MERGE (d:Depot {id: i % 10}) MERGE (u:User {id: CASE WHEN i < 50 THEN 'bob' ELSE 'ann' END})
+      CREATE (u)-[:OWNS]->(:Load {id: i, owner: u.id, price: 617})-[:AT]->(d)
+      """;
+
   private static final List<String> WAYS =
       List.of(
           "MATCH (v:Load)",
@@ -88,15 +96,10 @@ final class HiddenValuesTest {
         "(this)<-[:OWNS]-(:User {id: $auth.sub})"
       })
   void noWorkDependsOnAHiddenPrice(String visible) {
-    Policies policies =
-        new Policies(
-                Map.of("Load", visible, "Depot", "true", "User", "true"),
-                Map.of("AT", "true", "OWNS", "true"))
-            .whereMixed(Set.of());
+    Policies policies = policies(visible);
     List<String> telling = new ArrayList<>();
     try (Graph graph = new Graph()) {
-      assertThat(graph.apply(0, Commit.of(new Change.Cypher(new Member(GRAPH)))))
-          .isInstanceOf(Committed.class);
+      run(GRAPH, graph);
       for (String text : queries()) {
         for (Tuning tuning : List.of(Tuning.DEFAULT, Tuning.small(1))) {
           Object above = work(text, 617, policies, tuning, graph);
@@ -108,6 +111,61 @@ final class HiddenValuesTest {
       }
     }
     assertThat(telling).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"this.owner = $auth.sub", "(this)<-[:OWNS]-(:User {id: $auth.sub})"})
+  void noViewWakesBecauseAHiddenPriceHasCrossedItsGuess(String visible) {
+    List<String> texts = new ArrayList<>();
+    for (String way :
+        List.of(
+            "MATCH (v:Load {id: 1})",
+            "MATCH (:Depot {id: 1})<-[:AT]-(v:Load)",
+            "MATCH (:Depot {id: 1})<-[:AT]-(v:Load)<-[:OWNS]-(:User {id: $auth.sub})",
+            "MATCH (d:Depot {id: 1}) OPTIONAL MATCH (d)<-[:AT]-(v:Load)")) {
+      texts.add(way + " WHERE v.price > $guess RETURN v.id");
+      texts.add(way + " RETURN v.price > $guess");
+    }
+    List<String> telling = new ArrayList<>();
+    try (Graph graph = new Graph()) {
+      run(SMALL_DEPOTS, graph);
+      for (String text : texts) {
+        for (Tuning tuning : List.of(Tuning.DEFAULT, RowTunings.of(0), Tuning.small(0))) {
+          Object crossed = upkeep(text, 650, policies(visible), tuning, graph);
+          Object missed = upkeep(text, 750, policies(visible), tuning, graph);
+          if (!crossed.equals(missed)) {
+            telling.add(text + ": " + crossed + " and " + missed);
+          }
+        }
+      }
+    }
+    assertThat(telling).isEmpty();
+  }
+
+  /** The advances and the work of a view, while a hidden price rises to 700 and falls back. */
+  private static List<Number> upkeep(
+      String text, long guess, Policies policies, Tuning tuning, Graph graph) {
+    var query = new Member(text, Map.of("auth.sub", "ann", "guess", guess));
+    var planner = new Planner(ViewLimits.DEFAULT, tuning, new Interest());
+    var view = new Watched(planner, planner.key(policies.applyTo(query, Policies.Use.OWN)), graph);
+    var _ = view.catchUp();
+    for (int price : List.of(700, 617)) {
+      run("MATCH (l:Load {id: 1}) SET l.price = " + price, graph);
+      var _ = view.catchUp();
+    }
+    return List.of(view.advances, view.workWithParts());
+  }
+
+  private static void run(String statement, Graph graph) {
+    assertThat(graph.apply(0, Commit.of(new Change.Cypher(new Member(statement)))))
+        .isInstanceOf(Committed.class);
+  }
+
+  private static Policies policies(String ofLoads) {
+    return new Policies(
+            Map.of("Load", ofLoads, "Depot", "true", "User", "true"),
+            Map.of("AT", "true", "OWNS", "true"))
+        .whereMixed(Set.of());
   }
 
   private static List<String> queries() {

@@ -283,6 +283,10 @@ final class MatchPlanner {
     if (isRelayed && hasOneFirstLabel(target)) {
       report(vertices, null, relays);
     }
+    // The relay brings every driver's changes, also of one that a later hop shows to be hidden.
+    Set<Variable> later = new HashSet<>(pending);
+    hop.variables().forEach(later::remove);
+    planner.terms.usesOf(vertices).areSecret |= !barrier.awaited(later).isEmpty();
     Route route = isRelayed && relays.size() == 1 ? Route.from(relays.getFirst()) : null;
     int slot =
         scope.declare(far, new Found(vertices, label, route, waysBack(relays)), Set.of(vertices));
