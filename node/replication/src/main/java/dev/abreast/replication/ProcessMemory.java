@@ -14,7 +14,17 @@ import java.util.regex.Pattern;
 public final class ProcessMemory {
   private static final long LEAST_MARGIN_BYTES = 128L << 20;
 
+  private static volatile long heapFileBytes;
+
   private ProcessMemory() {}
+
+  /**
+   * Notes how much memory the heap's file holds. The system charges the process for all of that,
+   * but counts a page as resident only once the heap has used it.
+   */
+  public static void noteHeapFile(long bytes) {
+    heapFileBytes = bytes;
+  }
 
   public static long limitBytes() throws IOException {
     return Math.min(machineBytes(), dataLimitBytes());
@@ -24,10 +34,10 @@ public final class ProcessMemory {
   public static long spareBytes() {
     try {
       String status = Files.readString(Path.of("/proc/self/status"));
-      long resident = kibibytes(status, "RssAnon") + kibibytes(status, "RssShmem");
+      long shared = Math.max(kibibytes(status, "RssShmem") << 10, heapFileBytes);
       long left =
           Math.min(
-              machineBytes() - (resident << 10),
+              machineBytes() - shared - (kibibytes(status, "RssAnon") << 10),
               dataLimitBytes() - (kibibytes(status, "VmData") << 10));
       return left - Math.max(LEAST_MARGIN_BYTES, limitBytes() / 16);
     } catch (IOException e) {
@@ -35,19 +45,34 @@ public final class ProcessMemory {
     }
   }
 
-  /** Whether a third of the memory is unused, both by this process and by all on the machine. */
+  /** Whether a third of the memory is unused: of this process, its container and the machine. */
   public static boolean isPlentiful() {
     try {
-      String all = Files.readString(Path.of("/proc/meminfo"));
-      return kibibytes(all, "MemAvailable") > kibibytes(all, "MemTotal") / 3
+      String meminfo = Files.readString(Path.of("/proc/meminfo"));
+      return isPlentiful(meminfo, machineBytes(), system().getFreeMemorySize())
           && spareBytes() > limitBytes() / 3;
     } catch (IOException | UncheckedIOException _) {
       return false;
     }
   }
 
+  /**
+   * The JVM's two figures are a container's if that has less than the machine. Its free memory
+   * leaves out cached files, so for a machine the system's own estimate is the better one.
+   */
+  static boolean isPlentiful(String meminfo, long totalBytes, long freeBytes) {
+    long machine = kibibytes(meminfo, "MemTotal");
+    boolean isContainer = totalBytes < machine << 10;
+    return kibibytes(meminfo, "MemAvailable") > machine / 3
+        && (!isContainer || freeBytes > totalBytes / 3);
+  }
+
   private static long machineBytes() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return system().getTotalMemorySize();
+  }
+
+  private static OperatingSystemMXBean system() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   }
 
   private static long dataLimitBytes() throws IOException {

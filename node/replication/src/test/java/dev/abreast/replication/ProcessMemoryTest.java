@@ -17,6 +17,17 @@ class ProcessMemoryTest {
   private static final int BYTES = 256 << 20;
 
   @Test
+  void memoryIsPlentifulOnlyIfOthersLeaveAThirdOfTheContainerAndOfTheMachine() {
+    String idle = "MemTotal: 67108864 kB\nMemAvailable: 60000000 kB\n";
+    String busy = "MemTotal: 67108864 kB\nMemAvailable: 20000000 kB\n";
+
+    assertThat(ProcessMemory.isPlentiful(idle, 4L << 30, 2L << 30)).isTrue();
+    assertThat(ProcessMemory.isPlentiful(idle, 4L << 30, 1L << 30)).isFalse();
+    assertThat(ProcessMemory.isPlentiful(busy, 4L << 30, 2L << 30)).isFalse();
+    assertThat(ProcessMemory.isPlentiful(idle, 64L << 30, 0)).as("full of cached files").isTrue();
+  }
+
+  @Test
   void writingALargeBlockTakesNoCopyOfIt(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("block");
     ByteBuffer block = ByteBuffer.allocate(BYTES).putInt(BYTES - Integer.BYTES, 7);

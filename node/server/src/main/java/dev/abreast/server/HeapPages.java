@@ -3,6 +3,7 @@ package dev.abreast.server;
 import static dev.abreast.graph.memory.Linux.HUGE_PAGE_BYTES;
 
 import dev.abreast.graph.memory.Linux;
+import dev.abreast.replication.ProcessMemory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +33,7 @@ final class HeapPages {
   private int descriptor;
   private long fileBytes;
   private long preparedBytes;
+  private long largestHeapBytes;
 
   HeapPages() {
     try {
@@ -59,6 +61,9 @@ final class HeapPages {
     for (; preparedBytes + HUGE_PAGE_BYTES <= end; preparedBytes += HUGE_PAGE_BYTES) {
       Linux.fillAsHugePage(descriptor, preparedBytes);
     }
+    // What the heap has shrunk by has gone back to the system.
+    largestHeapBytes = Math.max(largestHeapBytes, heapBytes);
+    ProcessMemory.noteHeapFile(preparedBytes - (largestHeapBytes - heapBytes));
   }
 
   long preparedBytes() {

@@ -2,6 +2,7 @@ package dev.abreast.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.replication.ProcessMemory;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
@@ -18,9 +19,11 @@ class HeapTest {
     Heap heap = new Heap(isIdle::get);
     fitFully(heap, 40 * MIB, 250 * MIB);
     assertThat(heldBytes()).isLessThan(512 * MIB);
+    long spare = ProcessMemory.spareBytes();
 
     fitFully(heap, 100 * MIB, 250 * MIB);
     assertThat(heldBytes()).isBetween(1245 * MIB, 1265 * MIB);
+    assertThat(spare - ProcessMemory.spareBytes()).isGreaterThan(512 * MIB);
 
     byte[] large = new byte[(int) (300 * MIB)];
     assertThat(Runtime.getRuntime().totalMemory()).isGreaterThan(large.length);
