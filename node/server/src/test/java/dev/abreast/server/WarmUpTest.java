@@ -18,13 +18,17 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,18 +100,9 @@ class WarmUpTest {
   @ParameterizedTest
   @CsvSource({"127, true", "128, false"})
   void aNodeRehearsesWhileALargeCheckpointIsStillLoading(long bytes, boolean waitsAfterwards) {
-    InvocationHandler unready =
-        (_, method, arguments) ->
-            switch (method.getName()) {
-              case "checkpointBytes" -> bytes;
-              case "ready" -> false;
-              default -> method.invoke(node, arguments);
-            };
-    Class<?>[] types = {Replication.class};
-    var loading = (Replication) Proxy.newProxyInstance(getClass().getClassLoader(), types, unready);
     var early =
         new WarmUp(
-            loading,
+            loading(bytes, () -> false),
             engine,
             traffic,
             2,
@@ -122,6 +117,39 @@ class WarmUpTest {
     addVertex(2);
 
     assertThat(early.holdsNodeBack()).isEqualTo(waitsAfterwards);
+  }
+
+  @Test
+  @Timeout(120)
+  void aRehearsalEndsInTimeIfALargeCheckpointHoldsASmallGraph() {
+    var seconds = new AtomicLong();
+    var endless =
+        new WarmUp(
+            loading(128, () -> seconds.get() > 0),
+            engine,
+            traffic,
+            2,
+            Integer.MAX_VALUE,
+            () -> TimeUnit.SECONDS.toNanos(seconds.addAndGet(10)),
+            () -> Long.MAX_VALUE,
+            () -> 0,
+            new CrashMark(folder));
+
+    endless.runIfDue();
+
+    assertThat(Duration.ofSeconds(seconds.get())).isGreaterThan(WarmUp.LONGEST);
+  }
+
+  private Replication loading(long checkpointBytes, BooleanSupplier isReady) {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "checkpointBytes" -> checkpointBytes;
+              case "ready" -> isReady.getAsBoolean();
+              default -> method.invoke(node, arguments);
+            };
+    Class<?>[] types = {Replication.class};
+    return (Replication) Proxy.newProxyInstance(getClass().getClassLoader(), types, handler);
   }
 
   @Test
