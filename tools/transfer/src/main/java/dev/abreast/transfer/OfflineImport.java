@@ -36,6 +36,7 @@ public final class OfflineImport implements AutoCloseable {
   /** The sorts of all threads together fill one in so many bytes of the heap. */
   private static final int SHARE_OF_HEAP = 8;
 
+  private static final long HEAP_BYTES_A_THREAD = 128L << 20;
   private static final int LEAST_RUN_BYTES = 1 << 20;
   private static final int MOST_RUN_BYTES = 32 << 20;
 
@@ -65,18 +66,24 @@ public final class OfflineImport implements AutoCloseable {
   public OfflineImport(Path scratch, Consumer<String> report) {
     this.scratch = scratch;
     bars = new StageBars(report);
-    int cores = Runtime.getRuntime().availableProcessors();
+    Runtime runtime = Runtime.getRuntime();
+    int cores = coresToUse(runtime.availableProcessors(), runtime.maxMemory());
     threads = Executors.newFixedThreadPool(cores, Thread.ofPlatform().name("import-", 0).factory());
     pool = new InOrder.Pool(threads, CHUNKS_AHEAD_A_THREAD * cores);
     int runBytes =
-        Math.clamp(
-            Runtime.getRuntime().maxMemory() / SHARE_OF_HEAP / cores,
-            LEAST_RUN_BYTES,
-            MOST_RUN_BYTES);
+        Math.clamp(runtime.maxMemory() / SHARE_OF_HEAP / cores, LEAST_RUN_BYTES, MOST_RUN_BYTES);
     load =
         new BulkLoad(
             new Resources(
                 threads, TASKS_A_THREAD * cores, runBytes, () -> new SpillFiles(scratch), bars));
+  }
+
+  /**
+   * More threads make shorter runs, and each thread's merge holds a block of every run. So the
+   * merges' memory grows with the square of their number.
+   */
+  static int coresToUse(int cores, long heapBytes) {
+    return Math.clamp(heapBytes / HEAP_BYTES_A_THREAD, 1, cores);
   }
 
   /**

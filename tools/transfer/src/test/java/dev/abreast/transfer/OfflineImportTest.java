@@ -42,6 +42,13 @@ class OfflineImportTest extends WithFiles {
   }
 
   @Test
+  void aSmallHeapLimitsTheThreads() {
+    assertThat(OfflineImport.coresToUse(32, 64L << 20)).isOne();
+    assertThat(OfflineImport.coresToUse(32, 512L << 20)).isEqualTo(4);
+    assertThat(OfflineImport.coresToUse(32, 30L << 30)).isEqualTo(32);
+  }
+
+  @Test
   void linesThatCannotBeSortedApplyInTheirTurn() throws IOException {
     addVertices("Truck", "id,tons\n1,5\n2,6\n");
     addLines(
