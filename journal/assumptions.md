@@ -14,6 +14,7 @@ The rest follow from the tree that is planned, which no later pass changes.
 | | an element's source stays the same | a key for each value of a vertex. For edges, `soughtSlots` (new) |
 | Row view | a unit changes only if something that it read does | noting reads as they happen, in `RowFrame`. One that the plan did not foresee watches all aspects |
 | | it meets every error that the query has | evaluating all clauses for all rows, and stopping an `EXISTS` early only if `Facts` says that it can't fail |
+| | its limit on work bounds its time | counting the rows of every step that can make several of one: a hop, a seek, a list or a union |
 | | its plan knows where each label can be | `RowPlanning.isRightFor`, before each advance |
 | A row view's sieves | a unit that stays the same reads nothing new | `UnitSieve` compares the reads too. `VertexSieve` covers only the reads that were compiled as its own uses |
 | Region | the lookup itself rejects what lies outside | taking it only from the finished step's tests and screen |

@@ -13,7 +13,10 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
+import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.terms.ViewLimits;
+import dev.abreast.view.watch.Interest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,6 +50,34 @@ final class LostHistoryTest {
               AbreastException.class,
               stop -> assertThat(stop.code()).isEqualTo(ErrorCode.COMPACTED));
       assertThat(deleted.isReadable()).isTrue();
+    }
+  }
+
+  @Test
+  void aRowViewNeedsOnlyTheRevisionThatItGoesTo() {
+    try (Graph graph = new Graph(new GraphOptions(100, 1 << 20))) {
+      var planner =
+          new Planner(ViewLimits.DEFAULT, Tuning.DEFAULT.withRows(512, 0), new Interest());
+      graph.apply(
+          0, Commit.of(Roads.setClosed(0, false), Roads.setClosed(1, false), road(0, 1, 5L)));
+      var member = new Member("MATCH (:Depot {id: 0})-[:ROAD]->(b) RETURN b.id");
+      Watched watched = new Watched(planner, planner.key(member), graph);
+      assertThat(watched.catchUp().rows()).hasSize(1);
+
+      Snapshot start = graph.pinNewest();
+      graph.apply(50, Commit.of(new Change.Delete(depot(1))));
+      Snapshot deleted = graph.pinNewest();
+      watched.onceBegun =
+          () -> {
+            for (long id = 2; id < 20; id++) {
+              graph.apply(200, Commit.of(Roads.setClosed(id, false), road(0, id, 5L)));
+            }
+          };
+      assertThat(watched.advanceTo(deleted).rows()).isEmpty();
+      assertThat(start.isReadable()).isFalse();
+      watched.onceBegun = () -> {};
+      assertThat(watched.catchUp().rows()).hasSize(18);
+      assertThat(((RowView) watched.view).isHandedOver()).isFalse();
     }
   }
 }

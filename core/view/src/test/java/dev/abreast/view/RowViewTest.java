@@ -1,5 +1,6 @@
 package dev.abreast.view;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.Graph;
@@ -13,6 +14,7 @@ import dev.abreast.view.watch.Interest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -206,6 +208,28 @@ final class RowViewTest {
       })
   void theClockScansAndLargeUnitsAreForTheOperators(String query) {
     assertThat(watch(query).view).isInstanceOf(PlannedView.class);
+  }
+
+  @Test
+  void aHopOverManyTypesHoldsNoWatchForEachOfThem() {
+    String types = IntStream.range(0, 1000).mapToObj(n -> "|T" + n).collect(joining());
+    String query = "MATCH (:Desk {id: 1})-[:OWNS%s]-(l) RETURN count(*)";
+    assertThat(watch(query.formatted("")).view).isInstanceOf(RowView.class);
+    assertThat(watch(query.formatted(types)).mostWatches).isLessThan(20);
+  }
+
+  @Test
+  void theRowsThatUnionsMultiplyCountAsWork() {
+    List<String> names = IntStream.range(0, 12).mapToObj(n -> "x" + n).toList();
+    String unions =
+        names.stream()
+            .map(name -> "CALL { RETURN 1 AS " + name + " UNION ALL RETURN 2 AS " + name + " } ")
+            .collect(joining());
+    Watched watched =
+        watch(
+            "MATCH (d:Depot {id: 1}) %s WITH * WHERE %s < d.fee RETURN d.id"
+                .formatted(unions, String.join(" + ", names)));
+    assertThat(isHandedOver(watched)).isTrue();
   }
 
   @Test

@@ -14,6 +14,7 @@ public abstract class Step {
   public static final int[] NO_SLOTS = {};
 
   private Step[] next = {};
+  private boolean countsCopies;
 
   /** Its position among the plan's stateful steps. */
   public int stateIndex = -1;
@@ -25,6 +26,11 @@ public abstract class Step {
   public final void feed(Step step) {
     next = Arrays.copyOf(next, next.length + 1);
     next[next.length - 1] = step;
+  }
+
+  /** Has it count a unit of work for each further step that a row goes to. */
+  public final void countCopies() {
+    countsCopies = true;
   }
 
   /** The steps that it feeds. */
@@ -63,6 +69,9 @@ public abstract class Step {
 
   /** Hands the row in the frame to the next steps. */
   public final void emit(Run run, long weight) {
+    if (countsCopies) {
+      run.charge(next.length - 1L);
+    }
     for (Step step : next) {
       step.accept(run, weight);
     }

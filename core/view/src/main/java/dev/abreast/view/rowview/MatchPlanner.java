@@ -14,6 +14,7 @@ import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
+import dev.abreast.view.operator.walk.Edges;
 import dev.abreast.view.rowview.Scope.Found;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
@@ -58,6 +59,8 @@ final class MatchPlanner {
       Hop.Length length = hop.length();
       HandOver.unless(!hop.bound() && hop.search() == null, "a search, or a given edge");
       HandOver.unless(length == null || length.max() <= LONGEST_CHAIN, "a long chain");
+      // Each type would have a watch at each vertex, where the operators need one for them all.
+      HandOver.unless(hop.types().size() <= Edges.FEW_TYPES, "many types");
       own.add(hop.edge());
     }
     for (PatternVertex node : match.nodes()) {

@@ -91,13 +91,15 @@ class RowWatches implements ReadSet.Listener {
     if (vertices.isEmpty()) {
       return;
     }
+    SourceWatch[] each = plan.sourceWatches;
+    long count = (long) vertices.size() * legs.size() * each.length;
+    HandOver.unless(Long.BYTES * count <= plan.limits.bytes(), "much state");
     if (plan.siftsUnits) {
       unitSieve = new UnitSieve(plan, arguments, sources, credit);
       unitSieveNumber =
           watches.hold(new Sieve(unitSieve, NONE, NONE, Sieve.NO_BOUND, Region.All.EVERYWHERE));
     }
-    SourceWatch[] each = plan.sourceWatches;
-    sourceKeys = new long[vertices.size() * legs.size() * each.length];
+    sourceKeys = new long[(int) count];
     for (int i = 0; i < sourceKeys.length; i++) {
       int list = i / each.length;
       long key = legs.key(list % legs.size(), vertices.getInt(list / legs.size()));

@@ -102,6 +102,8 @@ final class Steps {
     @Override
     boolean run(RowFrame frame) {
       frame.counts[counter] = 0;
+      // A step that makes several rows of one must count them, or a series of such has no bound.
+      frame.charge(bodies.length - 1L);
       for (Step body : bodies) {
         if (!body.run(frame)) {
           return false;
