@@ -146,6 +146,13 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | | the graph before the commit is the one that its statements ran on | `Draft.rewind`, which takes the draft's own source. Its sets count against the commit's memory, and its cache holds 512K characters |
 | | a condition reads a proposed edge only through `Reader`, or crosses it in `Expansion` | `WritePoliciesTest`, whose conditions read its properties and have it in a pattern. The proposals count against the commit's memory |
 
+## Loading a checkpoint
+
+| Shortcut | It assumes that | Made sure of by |
+| --- | --- | --- |
+| [`CellLoader`](parallel-loading.md) | a cell that comes twice in one file has one value, and an increment ends before its parent begins | `Checkpoint`, which writes only values as of its mark, and the wait at each file's end. `LoadingTest` and `IncrementTest`, also shrunk. It holds at most 24 frames, and a sixteenth of the heap |
+| `HashIndex.Filling` | nothing else uses the index meanwhile | the store having no other user yet, and `HashIndexTest`. It keeps 8 bytes for each entry that found no slot |
+
 ## The upgrade file
 
 | Shortcut | It assumes that | Made sure of by |

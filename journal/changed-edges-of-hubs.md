@@ -28,3 +28,7 @@ The gain grows with a copy's age. After 7 s the arena showed none, and the help 
 
 - Making copies was a fifth to two fifths of evaluating in those short replays. On the help desk, 42% of that is one pass that finds who has each rare property.
 - The arena's `watchlist` reads every offer of four goods in a market, at 20,000 steps for a view. Only a part for each market and good would spare that.
+
+## The help desk, in profiles
+
+On real nodes at 20M edges with churn, checking and selecting changed edges took 14% of the help desk's slow lane before, and 8% after. The second profile was of one voter and not of four nodes, and had other changes too, so this is weak evidence.

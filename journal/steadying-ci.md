@@ -47,3 +47,11 @@ The acceptance tests are slow because they start thousands of JVMs. An archive o
 It fits only the JDK and the jars that made it, so `./test` makes it after the build, and no release carries it.
 
 The jobs with a low priority were pinned to cores too, and the longest shared the acceptance tests' cores while others were idle. They now run on any core.
+Together these took the whole run from 29 minutes to 22.
+
+That run showed three races in tests. A second reader checked the first and the last.
+
+- `PurgeTest` walked a running node's folder, in which a draft was renamed. It now walks again.
+- `ReplayTest` writes to a graph beside its log, and did so in the middle of the leader's first entry. It now waits for that entry.
+- A browser test wanted exactly one voter shown as unheard from the first moment. During an election a node hears from none, so the test now waits until one is left. The page could also list its own node as unheard, which was a bug.
+  A second reader found this check slightly looser: a text that shows twice only briefly now passes, so no test would notice that bug coming back.
