@@ -55,3 +55,6 @@ That run showed three races in tests. A second reader checked the first and the 
 - `ReplayTest` writes to a graph beside its log, and did so in the middle of the leader's first entry. It now waits for that entry.
 - A browser test wanted exactly one voter shown as unheard from the first moment. During an election a node hears from none, so the test now waits until one is left. The page could also list its own node as unheard, which was a bug.
   A second reader found this check slightly looser: a text that shows twice only briefly now passes, so no test would notice that bug coming back.
+
+In the next run a new node ended with no output. When a test ends, it kills the descendants of each program that it started, and the JDK looks those up by the bare process id, even for a program that has ended.
+A run uses the machine's 32,768 ids many times over, so one test could kill another's node. It now asks only about programs that still run. We found this by reading, and have no proof that it was the cause.

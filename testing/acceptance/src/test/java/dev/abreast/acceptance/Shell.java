@@ -183,8 +183,11 @@ final class Shell implements AutoCloseable {
   public void close() {
     List<ProcessHandle> all = new ArrayList<>();
     for (Process process : started) {
-      all.add(process.toHandle());
-      all.addAll(process.descendants().toList());
+      // The id of a process that has ended may be another's by now, whose children would be listed.
+      if (process.isAlive()) {
+        all.add(process.toHandle());
+        all.addAll(process.descendants().toList());
+      }
     }
     all.forEach(ProcessHandle::destroyForcibly);
     started.forEach(process -> process.onExit().join());
