@@ -67,7 +67,7 @@ public final class Evaluation {
     if (context.slowLane.longJobs() >= MOST_LONG_JOBS) {
       call.fail(Refusals.overloaded("this node is running too many long queries"));
     }
-    context.slowLane.grind(this::slice);
+    context.slowLane.evaluate(client, this::slice);
   }
 
   private boolean slice() {

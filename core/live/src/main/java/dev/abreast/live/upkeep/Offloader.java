@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sends advances to a pool of threads, a chunk at a time, and hands them back as they end. An
@@ -142,7 +143,12 @@ final class Offloader {
   }
 
   private void grind(Advance advance) {
-    context.slowLane.grind(() -> !overlap.mayGoOn(advance, () -> grind(advance)) || slice(advance));
+    BooleanSupplier turn = () -> !overlap.mayGoOn(advance, () -> grind(advance)) || slice(advance);
+    if (advance.from == null) {
+      context.slowLane.evaluate(advance.shared.client, turn);
+    } else {
+      context.slowLane.grind(turn);
+    }
   }
 
   private boolean slice(Advance advance) {
