@@ -19,3 +19,5 @@ If a node refuses the uncut rows, the list watches the rows from the start of ea
 ## Cost
 A named list is kept twice, as on 0.9.3. One that is too costly uncut has two members for each page, so it reaches a group's limit at about 500 pages.
 There, a query whose two comparisons have different keys could still lose a row that sorts far from the end which rejects it.
+No parameters can ask for such a row, since the query fixes both comparisons and the order. So from 0.11.0 the client gives an error unless the text shows one key, and `define` refuses a named list with two.
+A definition that 0.10.0 has stored stays as it is.

@@ -1,6 +1,10 @@
 /** Comments and quoted text could hide a clause, or look like one. */
 const UNREADABLE = /\/\/|\/\*|`/;
 const QUOTED = /'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"/g;
+const QUOTED_OR_COMMENT = new RegExp(`${QUOTED.source}|\`[^\`]*\`|//.*|/\\*[^]*?\\*/`, "g");
+
+/** The first group has quoted text, whose spaces count. */
+const SPACE = new RegExp(`(${QUOTED.source})|\\s+`, "g");
 
 const COMPARISON =
   /sortsAfter\(\s*(?:\[([^\]$]*)\]\s*,\s*\$(?:after|until)|\$(?:after|until)\s*,\s*\[([^\]$]*)\])\s*\)/gi;
@@ -8,6 +12,24 @@ const COLUMNS = /\bRETURN\s+(?:DISTINCT\s+)?(.*?)\s+ORDER\s+BY\b/is;
 
 /** After these, a name can stand for another value. */
 const RENAMING = /\b(?:UNION|UNWIND|CALL|RETURN)\b|\bAS\b/i;
+
+/**
+ * Whether a query's text shows that `sortsAfter` compares both ends with one key. Every row is then
+ * in just one page.
+ * @param {string} query
+ */
+export function comparesOneKey(query) {
+  const text = query.replace(QUOTED_OR_COMMENT, (found) => (found[0] === "/" ? " " : found));
+  const comparisons = [...text.matchAll(COMPARISON)];
+  const keys = new Set(comparisons.map(([, up, down]) => (up ?? down)?.replace(SPACE, "$1")));
+  const between = text.slice(comparisons[0]?.index, comparisons.at(-1)?.index);
+  return keys.size === 1 && usesOfEnds(text) === comparisons.length && !RENAMING.test(between);
+}
+
+/** @param {string} text */
+function usesOfEnds(text) {
+  return text.replace(/\$(after|until)\s+IS\s+NULL/gi, "").match(/\$(after|until)\b/g)?.length;
+}
 
 /**
  * Whether a query's text shows that `sortsAfter` compares each end with just the columns that `by`
@@ -20,8 +42,7 @@ export function comparesOwnKey(query, by) {
   const comparisons = [...text.matchAll(COMPARISON)];
   const rest = text.slice(comparisons[0]?.index ?? text.length);
   const returned = COLUMNS.exec(rest);
-  const uses = text.replace(/\$(after|until)\s+IS\s+NULL/gi, "").match(/\$(after|until)\b/g);
-  if (!returned || uses?.length !== comparisons.length || UNREADABLE.test(text)) return false;
+  if (!returned || usesOfEnds(text) !== comparisons.length || UNREADABLE.test(text)) return false;
   if (RENAMING.test(rest.slice(0, returned.index)) || /\bUNION\b/i.test(text)) return false;
   const columns = new Map(
     (returned[1] ?? "").split(",").map((column) => {

@@ -1,6 +1,6 @@
 /** @import { Want } from "./shared-group.js" */
 /** @import { Member, MemberResult, PageOptions, Value } from "./types.js" */
-import { comparesOwnKey } from "./compared-key.js";
+import { comparesOneKey, comparesOwnKey } from "./compared-key.js";
 import { AbreastError, refuseOthers } from "./error.js";
 import { copy, encode } from "./json.js";
 import { canBeSentBack, canCompare, canEndAPage, haveSameTypes } from "./page-keys.js";
@@ -234,6 +234,13 @@ export class PageLayout {
       );
     }
     if (isTotal && this.#ends.length > 0) {
+      const { query } = this.#member;
+      // A node checks this for a named query, when it is defined.
+      if (typeof this.#check !== "number" && query !== undefined && !comparesOneKey(query)) {
+        refuse(
+          "it costs too much to look for rows that are in no page; give sortsAfter() the same list for $after and $until",
+        );
+      }
       this.#requireSameStart(rows.get("head"), pages, this.#size + 1);
       for (const [page, limit] of this.#overruns()) {
         this.#requireSameStart(rows.get(`from page ${page + 1}`), pages.slice(page), limit);

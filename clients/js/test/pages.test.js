@@ -1,5 +1,5 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { comparesOwnKey } from "../src/compared-key.js";
+import { comparesOneKey, comparesOwnKey } from "../src/compared-key.js";
 import { connect } from "../src/index.js";
 import { Pages } from "../src/pages.js";
 import { SharedGroup } from "../src/shared-group.js";
@@ -248,7 +248,7 @@ test.for(["takes", "refuses"])(
     const asked = new Map();
     const ends = [];
     const list = client.watchPages(
-      { query: "sortsAfter([day], $after) sortsAfter([id], $until) $limit" },
+      { query: "sortsAfter([day], $after) sortsAfter([day], $until) $limit" },
       options,
       ({ rows, hasMore, live }) => live && (hasMore ? list.loadMore() : ends.push(rows.length)),
       ({ code }) => ends.push(code),
@@ -291,6 +291,39 @@ test.for([
     AND ($until IS NULL OR NOT sortsAfter(${key}, $until)) ${rest} ORDER BY name, id LIMIT $limit`;
 
   expect(comparesOwnKey(text, ["name", "id"])).toBe(isShown);
+});
+
+test("a list with a key for each end gives an error if a node refuses it uncut", async () => {
+  const ids = Array.from({ length: 12 }, (_, i) => i + 1);
+  const ends = [];
+  const list = client.watchPages(
+    { query: "sortsAfter([day], $after) sortsAfter([id], $until) $limit" },
+    options,
+    ({ rows, hasMore, live }) => live && (hasMore ? list.loadMore() : ends.push(rows.length)),
+    ({ code }) => ends.push(code),
+  );
+  await vi.advanceTimersByTimeAsync(0);
+
+  while (ends.length === 0) {
+    const { members, set = members } = socket.sent[0];
+    const isCostly = Object.values(set ?? {}).some(({ params }) => params.limit.$int === "6");
+    await (isCostly ? refuse("too_expensive") : serve(ids, isBetween));
+  }
+
+  expect(ends).toEqual(["bad_request"]);
+});
+
+test.for([
+  ["[toLower(p.name), p.id]", "AND", "[toLower( p.name ),p.id]", true],
+  ["[p.name, p.id]", "// it's the end, as [p.id]\n AND", "[p.name, p.id]", true],
+  ["[p.name, p.id]", "AND", "[p.id]", false],
+  ["[p.name + 'a b']", "AND", "[p.name + 'ab']", false],
+  ["[p.id]", "WITH p.boss AS p WHERE", "[p.id]", false],
+])("the text shows that %s %s %s are one key: %s", ([first, between, second, isShown]) => {
+  const text = `MATCH (p) WHERE ($after IS NULL OR sortsAfter(${first}, $after)) ${between}
+    ($until IS NULL OR NOT sortsAfter(${second}, $until)) RETURN p.id AS id LIMIT $limit`;
+
+  expect(comparesOneKey(text)).toBe(isShown);
 });
 
 test("a list whose query puts every row before each end gives an error", async () => {

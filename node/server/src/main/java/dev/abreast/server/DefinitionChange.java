@@ -76,6 +76,9 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
     boolean keepsPolicies = after.equals(before);
     all.forEach((name, definition) -> {
       boolean isKept = definition.equals(old.find(name));
+      if (!isKept) {
+        DefinitionRules.requireOnePageKey(name, definition);
+      }
       List<String> faults =
           (isKept && keepsPolicies) ? List.of() : Fitness.faults(definition, after);
       if (!faults.isEmpty() && (!isKept || Fitness.faults(definition, before).isEmpty())) {

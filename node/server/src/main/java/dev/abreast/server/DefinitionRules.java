@@ -1,6 +1,7 @@
 package dev.abreast.server;
 
 import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.PageKeys;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.graph.CommitCodec;
@@ -153,6 +154,16 @@ public final class DefinitionRules {
         && Collections.min(seeingAll) + seeingAll.size() < commit.guards().size()) {
       throw refusal(
           name, "put the guards that see all last, so that the others check permission first");
+    }
+  }
+
+  /** A client can't read a named query, so it can't see that a long list would lose rows. */
+  static void requireOnePageKey(String name, Definition definition) {
+    if (definition instanceof Definition.Query query
+        && PageKeys.differ(Cypher.parse(query.member().query()))) {
+      throw refusal(
+          name,
+          "give sortsAfter the same key for $after and $until, or a long list can lose rows. If this is no long list, rename one of them");
     }
   }
 
