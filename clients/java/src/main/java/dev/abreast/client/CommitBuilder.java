@@ -38,6 +38,7 @@ public final class CommitBuilder {
   private final List<Change> changes = new ArrayList<>();
   private @Nullable RetryKey retryKey;
   private long deadlineMillis = Commit.NO_DEADLINE;
+  private String user = "";
 
   /** Requires that a vertex, or an edge that matches a pattern, exists. */
   public CommitBuilder ifExists(Target target) {
@@ -160,8 +161,15 @@ public final class CommitBuilder {
     return this;
   }
 
+  /** Records, beside the token's subject, the user for whom a back end makes this commit. */
+  public CommitBuilder actingFor(String user) {
+    this.user = user;
+    return this;
+  }
+
   public Commit build() {
-    return new Commit(List.copyOf(guards), List.copyOf(changes), retryKey, deadlineMillis);
+    return new Commit(List.copyOf(guards), List.copyOf(changes), retryKey, deadlineMillis)
+        .actingFor(user);
   }
 
   private CommitBuilder then(Change change) {

@@ -9,6 +9,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.JobStep;
 import dev.abreast.model.Limits;
 import dev.abreast.protocol.JobJson;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -20,11 +21,14 @@ import java.util.List;
  * </pre>
  *
  * <p>The subject and the write are its {@link Author}'s, and the steps are {@link JobJson}. Each
- * comes after its length. No body's size is one or two.
+ * comes after its length. No body's size is one or two. From level 12, the write's name may be
+ * followed, within its length, by a byte that no UTF-8 has and by the author's user.
  */
 public final class Prefix {
   private static final int AUTHOR = 1;
   private static final int JOB_STEPS = 2;
+
+  private static final byte BEFORE_USER = (byte) 0xff;
 
   private Prefix() {}
 
@@ -34,7 +38,7 @@ public final class Prefix {
     if (!author.equals(Author.NONE)) {
       out.writeByte(AUTHOR)
           .writeSized(author.subject().getBytes(UTF_8))
-          .writeSized(author.write().getBytes(UTF_8));
+          .writeSized(writeAndUser(author));
     }
     if (!steps.isEmpty()) {
       byte[] json = JobJson.encode(steps);
@@ -50,10 +54,32 @@ public final class Prefix {
     return out.toArray();
   }
 
+  private static byte[] writeAndUser(Author author) {
+    byte[] write = author.write().getBytes(UTF_8);
+    if (author.user().isEmpty()) {
+      return write;
+    }
+    byte[] user = author.user().getBytes(UTF_8);
+    return ByteBuffer.allocate(write.length + 1 + user.length)
+        .put(write)
+        .put(BEFORE_USER)
+        .put(user)
+        .array();
+  }
+
   /** Reads the author with which a prefix begins. */
   public static Author readAuthor(Bytes in) {
     in.readByte();
-    return new Author(in.readString(), in.readString());
+    String subject = in.readString();
+    int start = in.skipSized();
+    int end = start;
+    while (end < in.at && in.data[end] != BEFORE_USER) {
+      end++;
+    }
+    return new Author(
+        subject,
+        new String(in.data, start, end - start, UTF_8),
+        end == in.at ? "" : new String(in.data, end + 1, in.at - end - 1, UTF_8));
   }
 
   /** Where the author of the prefix in {@code [from, to)} ends, which is {@code from} for none. */

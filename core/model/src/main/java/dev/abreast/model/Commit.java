@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param deadlineMillis the Unix time after which the commit is refused, or {@link #NO_DEADLINE}
  * @param stage null unless this is a part of a staged commit
  * @param jobSteps they are no part of what a retry must repeat
+ * @param user the user for whom a back end acts, or empty. Nor is that
  */
 public record Commit(
     List<Guard> guards,
@@ -17,7 +18,8 @@ public record Commit(
     @Nullable RetryKey retryKey,
     long deadlineMillis,
     @Nullable Stage stage,
-    List<JobStep> jobSteps) {
+    List<JobStep> jobSteps,
+    String user) {
 
   public static final long NO_DEADLINE = Long.MAX_VALUE;
 
@@ -27,7 +29,7 @@ public record Commit(
       @Nullable RetryKey retryKey,
       long deadlineMillis,
       @Nullable Stage stage) {
-    this(guards, changes, retryKey, deadlineMillis, stage, List.of());
+    this(guards, changes, retryKey, deadlineMillis, stage, List.of(), "");
   }
 
   public Commit(
@@ -54,21 +56,25 @@ public record Commit(
   }
 
   public Commit withDeadline(long millis) {
-    return new Commit(guards, changes, retryKey, millis, stage, jobSteps);
+    return new Commit(guards, changes, retryKey, millis, stage, jobSteps, user);
   }
 
   public Commit withRetryKey(RetryKey key) {
-    return new Commit(guards, changes, key, deadlineMillis, stage, jobSteps);
+    return new Commit(guards, changes, key, deadlineMillis, stage, jobSteps, user);
   }
 
   public Commit asPart(@Nullable Stage part) {
-    return new Commit(guards, changes, retryKey, deadlineMillis, part, jobSteps);
+    return new Commit(guards, changes, retryKey, deadlineMillis, part, jobSteps, user);
   }
 
   /** The same with these steps before any that it has. */
   public Commit withJobSteps(List<? extends JobStep> first) {
     List<JobStep> all = new ArrayList<>(first);
     all.addAll(jobSteps);
-    return new Commit(guards, changes, retryKey, deadlineMillis, stage, all);
+    return new Commit(guards, changes, retryKey, deadlineMillis, stage, all, user);
+  }
+
+  public Commit actingFor(String newUser) {
+    return new Commit(guards, changes, retryKey, deadlineMillis, stage, jobSteps, newUser);
   }
 }

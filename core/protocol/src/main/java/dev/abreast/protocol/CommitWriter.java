@@ -40,6 +40,9 @@ final class CommitWriter {
     if (commit.deadlineMillis() != Commit.NO_DEADLINE) {
       JsonOutput.field(out, "deadline", commit.deadlineMillis());
     }
+    if (!commit.user().isEmpty()) {
+      out.writeStringProperty("for", commit.user());
+    }
     if (commit.stage() != null) {
       StageJson.write(out, commit.stage());
     }

@@ -42,7 +42,8 @@ final class RequestReader {
                   "deadline",
                   "first",
                   "stage",
-                  "jobs"),
+                  "jobs",
+                  "for"),
           "query", List.of("members", "min", "at", "wait_ms", "as"),
           "subscribe",
               List.of("members", "min", "after", "mark", "fingerprint", "wait_ms", "every_ms"),
@@ -81,6 +82,7 @@ final class RequestReader {
   private Map<String, @Nullable Object> writeParams = Map.of();
   private @Nullable Stage stage;
   private List<JobStep> jobSteps = List.of();
+  private String user = "";
   private long follows = RetryKey.UNORDERED;
   private long deadlineMillis = Commit.NO_DEADLINE;
   private Map<String, Member> members = Map.of();
@@ -174,6 +176,7 @@ final class RequestReader {
       case "follows" -> follows = in.natural();
       case "stage" -> stage = StageJson.read(in);
       case "jobs" -> jobSteps = JobJson.read(in);
+      case "for" -> user = in.name();
       case "deadline" -> deadlineMillis = in.natural();
       case "first" -> isFirst = in.bool();
       case "members", "set" -> members = members(in);
@@ -269,7 +272,7 @@ final class RequestReader {
       throw bad("\"follows\" must be below \"seq\"");
     }
     RetryKey key = writer == null ? null : new RetryKey(writer, seq, follows);
-    return new Commit(guards, changes, key, deadlineMillis, stage, jobSteps);
+    return new Commit(guards, changes, key, deadlineMillis, stage, jobSteps, user);
   }
 
   private Freshness freshness() {

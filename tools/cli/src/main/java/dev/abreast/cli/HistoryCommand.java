@@ -2,9 +2,7 @@ package dev.abreast.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
-import dev.abreast.graph.Head;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Author;
 import dev.abreast.model.Change;
@@ -15,9 +13,7 @@ import dev.abreast.protocol.Protocol;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.replication.archive.Archive;
-import dev.abreast.replication.archive.BlockStream;
 import dev.abreast.replication.archive.Moment;
-import dev.abreast.replication.archive.Span;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -38,8 +34,6 @@ import picocli.CommandLine.Parameters;
     },
     footer = "  abreast history past Truck 17 --after 2027-01-05T14:00Z")
 final class HistoryCommand implements Callable<Integer> {
-  private static final Moment NO_END = new Moment(false, Long.MAX_VALUE);
-
   @Parameters(index = "0", paramLabel = "DIR", description = "What 'abreast archive' wrote.")
   private Path folder;
 
@@ -59,7 +53,7 @@ final class HistoryCommand implements Callable<Integer> {
   private @Nullable Moment after;
 
   @Option(names = "--until", paramLabel = "WHEN", description = "End with this revision or time.")
-  private Moment until = NO_END;
+  private Moment until = ArchiveReplay.NO_END;
 
   @Mixin private Format format;
 
@@ -69,28 +63,11 @@ final class HistoryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     VertexId vertex = new VertexId(label, parseId());
-    Archive archive = Archive.open(folder);
-    archive.requireStartBy(until);
-    List<Span> spans = after == null ? archive.spans() : archive.spansFrom(after);
-    Head end = spans.getFirst().start();
-    for (Span span : spans) {
-      if (!until.isSettledBy(end)) {
-        if (!span.start().equals(end)) {
-          warn(Archive.describeGap(end, span.start()));
-        }
-        end = list(span, vertex);
-      }
-    }
-    Moment latest = until.equals(NO_END) ? after : until;
-    if (latest != null && !latest.isSettledBy(end)) {
-      warn(Archive.describeEnd(end, latest));
-    }
+    String range =
+        new ArchiveReplay(Archive.open(folder), after, until)
+            .run((graph, revision, time) -> list(graph, revision, time, vertex), this::warn);
     System.err.printf(
-        "Revisions that changed %s after %s, up to %s: %,d%n",
-        Table.plain(vertex.toString()),
-        after == null ? Moment.describe(spans.getFirst().start()) : after,
-        until.includes(end) ? Moment.describe(end) : until,
-        listed);
+        "Revisions that changed %s %s: %,d%n", Table.plain(vertex.toString()), range, listed);
     return isWhole ? Exit.OK : Exit.FAILED;
   }
 
@@ -99,24 +76,6 @@ final class HistoryCommand implements Callable<Integer> {
       return Long.valueOf(id);
     }
     return id.matches("(?s)\".*\"") ? id.substring(1, id.length() - 1) : id;
-  }
-
-  /** Returns how far it came. */
-  private Head list(Span span, VertexId vertex) throws IOException {
-    try (Graph graph = span.load();
-        BlockStream blocks = span.blocks()) {
-      for (Block block; until.includes(graph.head()) && (block = blocks.next()) != null; ) {
-        graph.replay(block);
-        long time = block.timeMillis();
-        for (long revision = block.firstRevision(); revision <= block.lastRevision(); revision++) {
-          if (until.includes(revision, time)
-              && (after == null || !after.includes(revision, time))) {
-            list(graph, revision, time, vertex);
-          }
-        }
-      }
-      return graph.head();
-    }
   }
 
   private void list(Graph graph, long revision, long time, VertexId vertex) throws IOException {
@@ -141,7 +100,8 @@ final class HistoryCommand implements Callable<Integer> {
         .formatted(
             found.revision(),
             Instant.ofEpochMilli(found.timeMillis()),
-            author.subject().isEmpty() ? "-" : author.subject(),
+            (author.subject().isEmpty() ? "-" : author.subject())
+                + (author.user().isEmpty() ? "" : " for " + author.user()),
             author.write().isEmpty() ? "-" : author.write(),
             new String(RequestJson.encodeCommit(new Commit(List.of(), found.changes())), UTF_8));
   }

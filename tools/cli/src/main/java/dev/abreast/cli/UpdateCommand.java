@@ -3,6 +3,7 @@ package dev.abreast.cli;
 import dev.abreast.client.Client;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.bulk.BulkStatement;
+import dev.abreast.graph.Graph;
 import dev.abreast.transfer.BulkUpdate;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -43,10 +44,16 @@ final class UpdateCommand implements Callable<Integer> {
       description = "What an interrupted run is known by (default: its text and parameters).")
   private @Nullable String name;
 
+  @Option(
+      names = "--dry-run",
+      description =
+          "Say what would change, and change nothing. It runs on a copy of the graph in this machine's memory, and needs an admin token.")
+  private boolean isDryRun;
+
   @Mixin private ConnectionOptions connection;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     BulkStatement statement = BulkStatement.parse(String.join("\n", texts));
     Map<String, @Nullable Object> values = new LinkedHashMap<>();
     params.forEach(each -> values.put(each.name(), Members.value(each.text())));
@@ -56,12 +63,18 @@ final class UpdateCommand implements Callable<Integer> {
       }
     }
     try (Client client = connection.builder(null).connect()) {
-      new BulkUpdate(client, statement, values, name, System.err::println)
-          .run(matched -> {
-            System.out.printf(
-                "Ran the statement for %,d %s%n", matched, matched == 1 ? "vertex" : "vertices");
-            Exit.requireWritten();
-          });
+      BulkUpdate update = new BulkUpdate(client, statement, values, name, System.err::println);
+      if (isDryRun) {
+        try (Graph copy = Backups.fetch(connection)) {
+          System.out.print(UndoCommand.describe(update.tryOn(copy), true));
+        }
+      } else {
+        update.run(matched -> {
+          System.out.printf(
+              "Ran the statement for %,d %s%n", matched, matched == 1 ? "vertex" : "vertices");
+          Exit.requireWritten();
+        });
+      }
     }
     return Exit.OK;
   }

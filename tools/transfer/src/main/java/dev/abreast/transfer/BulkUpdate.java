@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.abreast.client.Client;
 import dev.abreast.cypher.bulk.BulkPlan;
 import dev.abreast.cypher.bulk.BulkStatement;
+import dev.abreast.graph.Graph;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
@@ -18,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
@@ -103,7 +105,7 @@ public final class BulkUpdate {
       BulkPlan plan = planner.planFrom(at);
       if (pages == null || !pages.plan().equals(plan)) {
         pages = new UpdatePages(client, plan, params);
-        fullSize = Math.min(statement.mostRows(), plan.isOneByOne() ? BATCH_ONE_BY_ONE : BATCH);
+        fullSize = batchSize(plan);
         size = fullSize;
       }
       UpdateBookmark end = sendFrom(at, pages);
@@ -112,7 +114,7 @@ public final class BulkUpdate {
         return;
       }
       if (end != null) {
-        tryTo(end.moveTo(end.finished(), List.of()));
+        var _ = tryTo(end.moveTo(end.finished(), List.of()));
       }
       // Whatever follows a refused batch fails its guard.
       while (!inFlight.isEmpty()) {
@@ -124,6 +126,22 @@ public final class BulkUpdate {
     forget(at);
   }
 
+  /** Says what {@link #run} would change. It changes only {@code copy}, a copy of the graph. */
+  public DiffSummary tryOn(Graph copy) {
+    UpdateBookmark stored = UpdateBookmark.read(client, name);
+    UpdateBookmark at = stored == null ? UpdateBookmark.start(name) : stored;
+    if (at.isFinished()) {
+      return new DiffSummary();
+    }
+    BulkPlan plan = planner.planFrom(at);
+    return new UpdateTrial(copy, new UpdatePages(client, plan, params))
+        .runFrom(at, batchSize(plan), report);
+  }
+
+  private int batchSize(BulkPlan plan) {
+    return Math.min(statement.mostRows(), plan.isOneByOne() ? BATCH_ONE_BY_ONE : BATCH);
+  }
+
   /**
    * Stores a new bookmark by itself, so that no batch that a killed run has sent can apply once a
    * later run has ended. Only where there is no room does it leave that to the first batch.
@@ -132,7 +150,11 @@ public final class BulkUpdate {
     UpdateBookmark start = UpdateBookmark.start(name);
     var _ = planner.planFrom(start);
     try {
-      tryTo(start.create());
+      tryTo(start.create())
+          .ifPresent(done ->
+              report.accept(
+                  "To take this update back: abreast undo ARCHIVE --after %d --update %s"
+                      .formatted(done.revision(), name.matches("[\\w.-]+") ? name : "NAME")));
     } catch (CompletionException e) {
       if (failureOf(e).code() != ErrorCode.GRAPH_FULL) {
         throw e;
@@ -150,7 +172,7 @@ public final class BulkUpdate {
   private void forget(UpdateBookmark finished) {
     while (true) {
       try {
-        tryTo(finished.delete());
+        var _ = tryTo(finished.delete());
         return;
       } catch (CompletionException e) {
         ErrorCode code = failureOf(e).code();
@@ -241,13 +263,14 @@ public final class BulkUpdate {
   }
 
   /** If its guard fails, another run has come first. */
-  private void tryTo(Commit commit) {
+  private Optional<Committed> tryTo(Commit commit) {
     try {
-      var _ = client.commit(commit).join();
+      return Optional.of(client.commit(commit).join());
     } catch (CompletionException e) {
       if (failureOf(e).code() != ErrorCode.GUARD_FAILED) {
         throw e;
       }
+      return Optional.empty();
     }
   }
 

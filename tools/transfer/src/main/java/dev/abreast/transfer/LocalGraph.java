@@ -47,7 +47,7 @@ final class LocalGraph {
     apply(batch.from(line));
   }
 
-  private Outcome apply(Commit commit) {
+  Outcome apply(Commit commit) {
     try {
       commit.changes().forEach(Exportable::require);
       return apply(CommitCodec.encode(commit));

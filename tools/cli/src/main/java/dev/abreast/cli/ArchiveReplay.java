@@ -1,0 +1,64 @@
+package dev.abreast.cli;
+
+import dev.abreast.graph.Block;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Head;
+import dev.abreast.replication.archive.Archive;
+import dev.abreast.replication.archive.BlockStream;
+import dev.abreast.replication.archive.Moment;
+import dev.abreast.replication.archive.Span;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Replays the revisions of an archive that lie after one moment, up to and with another. */
+record ArchiveReplay(Archive archive, @Nullable Moment after, Moment until) {
+  static final Moment NO_END = new Moment(false, Long.MAX_VALUE);
+
+  interface Visitor {
+    /** The graph has this revision, and the one before. */
+    void visit(Graph graph, long revision, long timeMillis) throws IOException;
+  }
+
+  /** Returns the range in words. {@code missing} hears of each stretch that the archive lacks. */
+  String run(Visitor visitor, Consumer<String> missing) throws IOException {
+    archive.requireStartBy(until);
+    List<Span> spans = after == null ? archive.spans() : archive.spansFrom(after);
+    Head end = spans.getFirst().start();
+    for (Span span : spans) {
+      if (!until.isSettledBy(end)) {
+        if (!span.start().equals(end)) {
+          missing.accept(Archive.describeGap(end, span.start()));
+        }
+        end = replay(span, visitor);
+      }
+    }
+    Moment latest = until.equals(NO_END) ? after : until;
+    if (latest != null && !latest.isSettledBy(end)) {
+      missing.accept(Archive.describeEnd(end, latest));
+    }
+    return "after %s, up to %s"
+        .formatted(
+            after == null ? Moment.describe(spans.getFirst().start()) : after,
+            until.includes(end) ? Moment.describe(end) : until);
+  }
+
+  /** Returns how far it came. */
+  private Head replay(Span span, Visitor visitor) throws IOException {
+    try (Graph graph = span.load();
+        BlockStream blocks = span.blocks()) {
+      for (Block block; until.includes(graph.head()) && (block = blocks.next()) != null; ) {
+        graph.replay(block);
+        long time = block.timeMillis();
+        for (long revision = block.firstRevision(); revision <= block.lastRevision(); revision++) {
+          if (until.includes(revision, time)
+              && (after == null || !after.includes(revision, time))) {
+            visitor.visit(graph, revision, time);
+          }
+        }
+      }
+      return graph.head();
+    }
+  }
+}
