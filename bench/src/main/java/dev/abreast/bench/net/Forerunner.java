@@ -5,10 +5,11 @@ import dev.abreast.protocol.ResponseJson;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens a console's group on another node while its own is stopping, as the client libraries do. It
+ * Opens a console's group on another node before it leaves its own, as the client libraries do. It
  * belongs to its owner's thread.
  */
 final class Forerunner implements Socket.Listener {
@@ -18,11 +19,11 @@ final class Forerunner implements Socket.Listener {
   private final URI node;
   private final List<byte[]> requests;
   private final Socket socket;
-  private @Nullable Runnable onDone;
+  private @Nullable Consumer<Boolean> onDone;
   private boolean isWelcome;
 
-  /** Calls {@code onDone} once the group has its rows there, or has failed. */
-  Forerunner(LinkOwner linkOwner, URI node, List<byte[]> requests, Runnable onDone) {
+  /** Calls {@code onDone} with whether the group has its rows there, once it has or has failed. */
+  Forerunner(LinkOwner linkOwner, URI node, List<byte[]> requests, Consumer<Boolean> onDone) {
     this.linkOwner = linkOwner;
     this.node = node;
     this.requests = requests;
@@ -69,7 +70,7 @@ final class Forerunner implements Socket.Listener {
   private void finish(boolean isServed) {
     isWelcome = isServed;
     if (onDone != null) {
-      onDone.run();
+      onDone.accept(isServed);
       onDone = null;
     }
   }

@@ -183,14 +183,39 @@ public final class Link {
   }
 
   private void beginHandover() {
-    Runnable leave = () -> send(RequestJson.encode(new Request.Leave(Protocol.NO_ID)));
+    var _ = endHandover();
     List<byte[]> requests = owner.groupAnew();
     URI next = requests.isEmpty() ? null : nodes.bestBesides(node).orElse(null);
     if (next == null || !Scout.hasRoom(linkOwner.dialer())) {
-      leave.run();
+      askToLeave();
     } else {
-      forerunner = new Forerunner(linkOwner, next, requests, leave);
+      forerunner = new Forerunner(linkOwner, next, requests, _ -> askToLeave());
     }
+  }
+
+  /** Moves to the best hint if that node serves the group, and otherwise stays. */
+  private void attemptHandover() {
+    var _ = endHandover();
+    List<byte[]> requests = owner.groupAnew();
+    URI next = requests.isEmpty() ? null : nodes.firstHint().orElse(null);
+    if (next != null && Scout.hasRoom(linkOwner.dialer())) {
+      forerunner =
+          new Forerunner(
+              linkOwner,
+              next,
+              requests,
+              isServed -> {
+                if (isServed) {
+                  askToLeave();
+                } else {
+                  var _ = endHandover();
+                }
+              });
+    }
+  }
+
+  private void askToLeave() {
+    send(RequestJson.encode(new Request.Leave(Protocol.NO_ID)));
   }
 
   /** Returns the node at which the group is ready, if any. */
@@ -240,9 +265,19 @@ public final class Link {
         beginHandover();
         return;
       }
+      if (response instanceof Response.Hints(List<String> hints, boolean move)) {
+        nodes.learn(hints);
+        if (move) {
+          attemptHandover();
+        }
+        return;
+      }
       if (response instanceof Response.Hello hello) {
         greet(hello);
         return;
+      }
+      if (response instanceof Response.Alive alive) {
+        nodes.learn(alive.nodes());
       }
       if (response instanceof Response.Refused refused) {
         nodes.learn(refused.nodes());

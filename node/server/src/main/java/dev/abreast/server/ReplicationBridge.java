@@ -3,6 +3,7 @@ package dev.abreast.server;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.LiveEngine;
+import dev.abreast.live.budget.Room;
 import dev.abreast.live.console.Lane;
 import dev.abreast.live.terms.ClusterLink;
 import dev.abreast.live.terms.Host;
@@ -29,6 +30,8 @@ public final class ReplicationBridge implements Replication.Listener {
   private final PortCounters traffic;
   private final int cores;
   private final GuardRoom guardRoom = new GuardRoom(Runtime.getRuntime().maxMemory() / 16);
+  private final UsageMeter usage = new UsageMeter();
+  private boolean hasServed;
   private @Nullable Graph graph;
   private @Nullable UpgradeFile upgrade;
   private volatile @Nullable LiveEngine engine;
@@ -62,6 +65,17 @@ public final class ReplicationBridge implements Replication.Listener {
     engine = started;
     started.onRevision();
     return started;
+  }
+
+  /**
+   * Drives the engine's timer, and notes how the node fares. Lag counts only once the node has been
+   * ready. One thread calls it, once in {@link LiveEngine#TIMER_MILLIS}.
+   */
+  public void onTimer(Room.Effort effort, boolean isReady) {
+    LiveEngine running = Objects.requireNonNull(engine);
+    running.onTimer(effort);
+    hasServed |= isReady && !traffic.isWarmingUp();
+    usage.tick(effort, hasServed ? running.lagMillis() : 0);
   }
 
   @Override
@@ -103,7 +117,7 @@ public final class ReplicationBridge implements Replication.Listener {
             || traffic.isWarmingUp()
             || running.isFull()
             || stats.memoryBytes() >= limits.memoryBytes();
-    return new ClientLoad(traffic.consoles(), (int) stats.groups(), full, cores);
+    return new ClientLoad(traffic.consoles(), (int) stats.groups(), full, cores, usage.latest());
   }
 
   private record Link(Replication replication) implements ClusterLink {

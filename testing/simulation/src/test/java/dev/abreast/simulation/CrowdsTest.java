@@ -47,6 +47,20 @@ final class CrowdsTest {
   }
 
   @Test
+  void consolesReturnToARestartedNodeOneByOneAndThenStay() {
+    List<Watched> groups = watch(250);
+    script.restart(2);
+    script.await(() -> groups.stream().allMatch(group -> group.isLiveAt(0)));
+    for (long end = cluster.nowMillis() + 45_000; cluster.nowMillis() < end; cluster.run(100)) {
+      assertThat(groups).filteredOn(group -> !group.isLiveAt(0)).hasSizeLessThan(10);
+    }
+    assertThat(script.node(2).sockets).hasSizeBetween(75, 110);
+    var sockets = List.copyOf(script.node(2).sockets);
+    cluster.run(30_000);
+    assertThat(script.node(2).sockets).isEqualTo(sockets);
+  }
+
+  @Test
   void consolesOfOneKeyMeetAndMeetAgainWhenTheirNodeDies() {
     List<List<User>> teams =
         LongStream.range(0, 20)

@@ -192,6 +192,10 @@ public final class Console {
     }
   }
 
+  public boolean hasGroups() {
+    return !groups.isEmpty();
+  }
+
   /** Whether a group has this id, which the caller must then not give to a change feed. */
   public boolean hasGroup(long id) {
     return groups.containsKey(id);

@@ -23,6 +23,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,10 +51,9 @@ public final class ClientPort implements AutoCloseable {
   private static final int BACKLOG_BYTES = 16 << 10;
 
   private static final int IDLE_HTTP_SECONDS = 120;
-  private static final Duration DRAIN_STEP = Duration.ofMillis(20);
-  private static final int DRAIN_STEPS = 250;
-  private static final int LEAST_DRAINED_IN_STEP = 10;
-  private static final int TIMEOUT_STEPS = 100;
+
+  /** How long a stopping node waits for the clients that it has sent away to close their ends. */
+  private static final Duration CLOSING = Duration.ofSeconds(2);
 
   private final Backend backend;
   private final ThreadFactory threadFactory = new DefaultThreadFactory("socket", true);
@@ -158,26 +159,31 @@ public final class ClientPort implements AutoCloseable {
   }
 
   /**
-   * Sends the consoles to other nodes a few at a time, so that those are not stormed: 500 a second,
-   * or fast enough to have told all in 5 s.
+   * Sends the consoles to other nodes as fast as those take them, and returns when all have gone.
    */
   public void drain() {
     PortCounters traffic = backend.traffic();
-    int inStep = Math.max(LEAST_DRAINED_IN_STEP, Math.ceilDiv(traffic.consoles(), DRAIN_STEPS));
-    int onThread = Math.ceilDiv(inStep, threads.size());
-    int steps = traffic.consoles() / inStep + TIMEOUT_STEPS;
-    var moreSteps = new AtomicLong();
-    for (int step = 0; step < steps + moreSteps.get() && traffic.consoles() > 0; step++) {
-      for (SocketThread thread : threads.values()) {
+    var drain = new Drain(traffic.consoles());
+    int onThread = Math.ceilDiv(drain.mostInStep(), threads.size());
+    long startNanos = System.nanoTime();
+    long latestNanos = Drain.longest().plus(SocketConnection.HANDOVER).plus(CLOSING).toNanos();
+    // Counted from the start. Each client that is told puts it off.
+    var endNanos = new AtomicLong(CLOSING.toNanos());
+    List<SocketThread> inTurn = new ArrayList<>(threads.values());
+    while (traffic.consoles() > 0
+        && System.nanoTime() - startNanos < Math.min(latestNanos, endNanos.get())) {
+      Duration now = Duration.ofNanos(System.nanoTime() - startNanos);
+      Collections.rotate(inTurn, 1);
+      for (SocketThread thread : inTurn) {
         thread.execute(() -> {
-          for (int i = 0; i < onThread && !thread.sockets().isEmpty(); i++) {
-            if (thread.sockets().removeFirst().leave()) {
-              moreSteps.set(SocketConnection.HANDOVER.dividedBy(DRAIN_STEP));
-            }
+          for (int i = 0; i < onThread && !thread.sockets().isEmpty() && drain.begin(now); i++) {
+            boolean isWarned = thread.sockets().removeFirst().leave(drain::onLeft);
+            Duration wait = isWarned ? CLOSING.plus(SocketConnection.HANDOVER) : CLOSING;
+            endNanos.accumulateAndGet(now.plus(wait).toNanos(), Math::max);
           }
         });
       }
-      LockSupport.parkNanos(DRAIN_STEP.toNanos());
+      LockSupport.parkNanos(Drain.STEP.toNanos());
     }
   }
 

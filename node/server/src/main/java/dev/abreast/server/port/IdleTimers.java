@@ -107,6 +107,7 @@ final class IdleTimers {
     }
     // After the visits: a node that wakes must not break its silence before its groups' notices.
     thread.lagNotifier().check();
+    thread.rebalancer().check();
     sweepLater();
   }
 

@@ -40,6 +40,7 @@ public final class PortCounters {
   private final Counter refusedCommits;
   private final Counter refusedConnections;
   private final Counter pauses;
+  private final Counter moves;
   private volatile boolean draining;
   private volatile BooleanSupplier warmingUp = () -> false;
 
@@ -66,6 +67,13 @@ public final class PortCounters {
         Counter.builder()
             .name("abreast_connections_refused")
             .help("WebSockets turned away by a full or draining node")
+            .withoutExemplars()
+            .register(registry);
+    moves =
+        Counter.builder()
+            .name("abreast_consoles_rebalanced")
+            .help(
+                "Times that a console was asked to move to a node with more spare CPU or less lag")
             .withoutExemplars()
             .register(registry);
     pauses =
@@ -132,6 +140,10 @@ public final class PortCounters {
 
   void connectionRefused() {
     refusedConnections.inc();
+  }
+
+  void consoleAskedToMove() {
+    moves.inc();
   }
 
   void connectionPaused() {

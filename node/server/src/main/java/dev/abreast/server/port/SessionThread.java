@@ -12,6 +12,8 @@ interface SessionThread extends Executor {
 
   NodeLagNotifier lagNotifier();
 
+  Rebalancer rebalancer();
+
   void schedule(long delayNanos, Runnable task);
 
   long nanoTime();

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -31,6 +32,7 @@ final class SocketThread implements SessionThread {
   private final SequencedSet<SocketConnection> sockets = new LinkedHashSet<>();
   private final IdleTimers timers;
   private final NodeLagNotifier lagNotifier;
+  private final Rebalancer rebalancer;
   private final CommitCodec codec = new CommitCodec();
   private final Buffers buffers = new Buffers();
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
@@ -42,6 +44,7 @@ final class SocketThread implements SessionThread {
     this.lagNotifier =
         new NodeLagNotifier(
             backend.engine()::lagMillis, backend.engine()::isOverworked, System::nanoTime);
+    this.rebalancer = new Rebalancer(backend::outflow, System::nanoTime, new SplittableRandom());
     this.timers = new IdleTimers(this, backend.replication()::epoch);
   }
 
@@ -52,6 +55,11 @@ final class SocketThread implements SessionThread {
 
   Buffers buffers() {
     return buffers;
+  }
+
+  @Override
+  public Rebalancer rebalancer() {
+    return rebalancer;
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.abreast.live.LiveEngine;
 import dev.abreast.live.console.Lane;
 import dev.abreast.live.terms.Host;
 import dev.abreast.live.terms.LiveOptions;
+import dev.abreast.replication.feed.Outflow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -154,6 +155,11 @@ class IdleTimersTest implements SessionThread {
   @Override
   public Lane lane() {
     return lane;
+  }
+
+  @Override
+  public Rebalancer rebalancer() {
+    return new Rebalancer(_ -> Outflow.NONE, () -> 0, () -> 0);
   }
 
   @Override

@@ -18,6 +18,7 @@ public final class SimulatedSocketThread implements SessionThread {
   private final LongSupplier unixMillis;
   private final Lane lane;
   private final NodeLagNotifier lagNotifier;
+  private final Rebalancer rebalancer;
 
   public SimulatedSocketThread(
       Backend backend, SimNetwork.Program process, Executor thread, LongSupplier unixMillis) {
@@ -29,6 +30,7 @@ public final class SimulatedSocketThread implements SessionThread {
     lagNotifier =
         new NodeLagNotifier(
             backend.engine()::lagMillis, backend.engine()::isOverworked, process::nanoTime);
+    rebalancer = new Rebalancer(backend::outflow, process::nanoTime, process.random());
     timers = new IdleTimers(this, backend.replication()::epoch);
   }
 
@@ -45,6 +47,11 @@ public final class SimulatedSocketThread implements SessionThread {
   @Override
   public Lane lane() {
     return lane;
+  }
+
+  @Override
+  public Rebalancer rebalancer() {
+    return rebalancer;
   }
 
   @Override

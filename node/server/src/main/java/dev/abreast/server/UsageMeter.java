@@ -1,0 +1,49 @@
+package dev.abreast.server;
+
+import dev.abreast.live.LiveEngine;
+import dev.abreast.live.budget.Room;
+import dev.abreast.replication.feed.Usage;
+
+/**
+ * Keeps the moving averages by which other nodes judge this one. Time is counted in calls, so a
+ * stall of the whole process is one moment.
+ */
+final class UsageMeter {
+  /** A node that lags by this much is about to tell its groups that they are stale. */
+  private static final long LATE_MILLIS = 900;
+
+  private static final int TICKS_A_PERIOD = (int) (500 / LiveEngine.TIMER_MILLIS);
+
+  /** These make averages over about 10 s and 30 s. */
+  private static final double BUSY_PERIODS = 20;
+
+  private static final double LATE_PERIODS = 60;
+
+  /** So many periods with a late moment, close together, make a node too late. */
+  private static final double TOO_MANY_LATE = 8;
+
+  private int ticks;
+  private boolean wasLate;
+  private double lasting;
+  private double lateness;
+  private volatile Usage latest = new Usage(0, 0, 0);
+
+  /** Any thread may ask. */
+  Usage latest() {
+    return latest;
+  }
+
+  /** One thread calls it, once in {@link LiveEngine#TIMER_MILLIS}. */
+  void tick(Room.Effort effort, long lagMillis) {
+    wasLate |= lagMillis >= LATE_MILLIS;
+    if (++ticks < TICKS_A_PERIOD) {
+      return;
+    }
+    lasting += (effort.lasting() - lasting) / BUSY_PERIODS;
+    lateness += (wasLate ? Usage.TOO_LATE / TOO_MANY_LATE : 0) - lateness / LATE_PERIODS;
+    lateness = Math.min(100, lateness);
+    latest = new Usage((int) (100 * effort.busy()), (int) (100 * lasting), (int) lateness);
+    ticks = 0;
+    wasLate = false;
+  }
+}
