@@ -18,7 +18,20 @@ public record Pace(
     double seconds,
     long skip,
     int writers,
-    Duration patience) {
+    Duration patience,
+    Surge surge) {
+  /** For the window's first {@code seconds}, commits are due {@code factor} times as fast. */
+  public record Surge(double factor, double seconds) {
+    public static final Surge NONE = new Surge(1, 0);
+
+    public Surge {
+      if (!(factor >= 1 && seconds >= 0 && Double.isFinite(factor * seconds))) {
+        throw new IllegalArgumentException(
+            "a surge needs a factor of at least 1, and seconds that aren't negative");
+      }
+    }
+  }
+
   public Pace {
     if (!(rate >= 0 && warmupSeconds >= 0 && skip >= 0)) {
       throw new IllegalArgumentException("the rate, the warm-up and the skip can't be negative");
@@ -27,6 +40,30 @@ public record Pace(
       throw new IllegalArgumentException(
           "the seconds, the commits in flight and the writers must be positive");
     }
+  }
+
+  /** With no surge. */
+  public Pace(
+      double rate,
+      int inFlight,
+      double warmupSeconds,
+      double seconds,
+      long skip,
+      int writers,
+      Duration patience) {
+    this(rate, inFlight, warmupSeconds, seconds, skip, writers, patience, Surge.NONE);
+  }
+
+  /** The seconds from the start until a commit is due, at a fixed rate. */
+  double dueSeconds(long number) {
+    double steady = number / rate;
+    double inSurge = Math.clamp(steady - warmupSeconds, 0, surge.factor * surge.seconds);
+    return steady - inSurge + inSurge / surge.factor;
+  }
+
+  /** Whether a commit that is refused as {@code overloaded} is given up, and not sent again. */
+  boolean shedsExcess() {
+    return surge.seconds > 0;
   }
 
   boolean isOpenLoop() {

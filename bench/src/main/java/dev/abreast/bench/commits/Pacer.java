@@ -111,7 +111,7 @@ public final class Pacer implements Writer.Listener, AutoCloseable {
 
   private long dueNanos(long start, long number, long now) {
     return pace.isOpenLoop()
-        ? start + (long) (number * (Clock.NANOS_PER_SECOND / pace.rate()))
+        ? start + (long) (pace.dueSeconds(number) * Clock.NANOS_PER_SECOND)
         : now;
   }
 
@@ -141,6 +141,8 @@ public final class Pacer implements Writer.Listener, AutoCloseable {
       case Committed committed ->
           ledger.onAccepted(
               job.number(), job.dueNanos(), job.line().hot(), committed.revision(), nanos);
+      case Failure failure when failure.code() == ErrorCode.OVERLOADED ->
+          ledger.onShed(job.number(), job.dueNanos(), nanos);
       case Failure failure -> {
         ledger.onRefused(job.number(), job.dueNanos(), nanos);
         if (!REFUSALS_ON_THE_DATA.contains(failure.code())) {
@@ -149,6 +151,11 @@ public final class Pacer implements Writer.Listener, AutoCloseable {
         }
       }
     }
+  }
+
+  @Override
+  public boolean shedsExcess() {
+    return pace.shedsExcess();
   }
 
   @Override

@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class Writer implements Link.Owner {
   private static final int MOST_IN_FLIGHT = 16_384;
+  private static final int LEAST_IN_FLIGHT = 256;
   private static final long LEAST_PAUSE_MILLIS = 10;
 
   /** A node that refuses for longer than an election takes is left for another. */
@@ -35,8 +36,13 @@ final class Writer implements Link.Owner {
 
   /** Called on the writer's thread. */
   interface Listener {
-    /** Called once for each job, never with a transient failure. */
+    /** Called once for each job, with no transient failure unless it {@link #shedsExcess}. */
     void onOutcome(Job job, Outcome outcome, long nanos);
+
+    /** Whether {@code overloaded} is an outcome, if no earlier attempt may have applied. */
+    default boolean shedsExcess() {
+      return false;
+    }
 
     void onDropped(long nanos, String reason);
 
@@ -44,7 +50,11 @@ final class Writer implements Link.Owner {
     void onFault(Failure failure);
   }
 
-  private record Numbered(long seq, Job job) {}
+  private record Numbered(long seq, Job job, boolean isRetry) {
+    Numbered again() {
+      return new Numbered(seq, job, true);
+    }
+  }
 
   private final String name = "bench-" + UUID.randomUUID().toString().substring(0, 13);
   private final LinkOwner linkOwner;
@@ -56,6 +66,10 @@ final class Writer implements Link.Owner {
       new PriorityQueue<>(Comparator.comparingLong(Numbered::seq));
   private final Long2ObjectMap<Numbered> inFlight = new Long2ObjectOpenHashMap<>();
   private long nextSeq = 1;
+
+  /** It halves at each pause for an overload, and grows by one with each outcome. */
+  private int mostInFlight = MOST_IN_FLIGHT;
+
   private boolean paused;
   private long refusedSinceNanos;
   private volatile boolean up;
@@ -79,7 +93,7 @@ final class Writer implements Link.Owner {
     linkOwner
         .thread()
         .execute(() -> {
-          jobs.forEach(job -> fresh.add(new Numbered(nextSeq++, job)));
+          jobs.forEach(job -> fresh.add(new Numbered(nextSeq++, job, false)));
           pump();
         });
   }
@@ -104,7 +118,7 @@ final class Writer implements Link.Owner {
   @Override
   public void onDown(long nanos) {
     up = false;
-    retries.addAll(inFlight.values());
+    inFlight.values().forEach(sent -> retries.add(sent.again()));
     inFlight.clear();
     listener.onDropped(nanos, link.lastProblem());
   }
@@ -120,7 +134,7 @@ final class Writer implements Link.Owner {
       finish(
           committed.id(), new Committed(committed.revision(), committed.timeMillis()), readNanos);
     } else if (response instanceof Response.Refused refused) {
-      if (refused.failure().code().isTransient()) {
+      if (refused.failure().code().isTransient() && !isShed(refused)) {
         retry(refused.id(), refused.failure(), readNanos);
       } else if (refused.id() == Protocol.NO_ID) {
         listener.onFault(refused.failure());
@@ -128,6 +142,14 @@ final class Writer implements Link.Owner {
         finish(refused.id(), refused.failure(), readNanos);
       }
     }
+  }
+
+  private boolean isShed(Response.Refused refused) {
+    Numbered sent = inFlight.get(refused.id());
+    return refused.failure().code() == ErrorCode.OVERLOADED
+        && listener.shedsExcess()
+        && sent != null
+        && !sent.isRetry;
   }
 
   private void finish(long seq, Outcome outcome, long nanos) {
@@ -138,7 +160,8 @@ final class Writer implements Link.Owner {
     }
     refusedSinceNanos = 0;
     listener.onOutcome(answered.job, outcome, nanos);
-    if (inFlight.isEmpty() || inFlight.size() == MOST_IN_FLIGHT * 3 / 4) {
+    mostInFlight = Math.min(MOST_IN_FLIGHT, mostInFlight + 1);
+    if (inFlight.size() <= mostInFlight * 3 / 4 && !(retries.isEmpty() && fresh.isEmpty())) {
       pump();
     }
   }
@@ -146,7 +169,7 @@ final class Writer implements Link.Owner {
   private void retry(long seq, Failure failure, long nanos) {
     Numbered refused = inFlight.remove(seq);
     if (refused != null) {
-      retries.add(refused);
+      retries.add(refused.again());
     }
     if (refusedSinceNanos == 0) {
       refusedSinceNanos = nanos;
@@ -155,6 +178,9 @@ final class Writer implements Link.Owner {
       link.leave(failure.message());
     } else if (!paused) {
       paused = true;
+      if (failure.code() == ErrorCode.OVERLOADED) {
+        mostInFlight = Math.max(LEAST_IN_FLIGHT, mostInFlight / 2);
+      }
       long pause = Math.max(LEAST_PAUSE_MILLIS, failure.retryAfterMillis());
       var _ = linkOwner.thread().schedule(this::resume, pause, TimeUnit.MILLISECONDS);
     }
@@ -169,7 +195,7 @@ final class Writer implements Link.Owner {
     if (paused || !link.isUp() || (keepsOrder && !retries.isEmpty() && !inFlight.isEmpty())) {
       return;
     }
-    while (inFlight.size() < MOST_IN_FLIGHT && !(retries.isEmpty() && fresh.isEmpty())) {
+    while (inFlight.size() < mostInFlight && !(retries.isEmpty() && fresh.isEmpty())) {
       Numbered next = retries.isEmpty() ? fresh.remove() : retries.remove();
       inFlight.put(next.seq, next);
       link.write(next.job.line.request(name, next.seq));

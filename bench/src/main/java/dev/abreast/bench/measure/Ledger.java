@@ -31,19 +31,25 @@ public final class Ledger {
   private final Window window;
   private final long baseRevision;
   private final Findings violations;
+
+  /** For each revision, when its commit was due and when it was acknowledged. */
   private final List<long[]> duePages = new CopyOnWriteArrayList<>();
+
   private final NavigableSet<Long> hotRevisions = new ConcurrentSkipListSet<>();
   private final BitSet answered = new BitSet();
   private final Deque<Mark> marks = new ArrayDeque<>();
   private final Map<Long, String> drops = new TreeMap<>();
   private final Latencies latencies = new Latencies();
+  private final Latencies shedLatencies = new Latencies();
   private final Series series;
+  private final Series shedSeries;
   private long sent;
   private long answers;
   private int lowestUnanswered;
   private long accepted;
   private long refusedInWindow;
   private long answersInTime;
+  private long promptAnswers;
   private long highestRevision;
   private long settledRevision;
   private long waitingSinceNanos;
@@ -61,6 +67,7 @@ public final class Ledger {
     highestRevision = baseRevision;
     settledRevision = baseRevision;
     series = new Series(window);
+    shedSeries = new Series(window);
   }
 
   /** Call before the commits leave. */
@@ -82,9 +89,10 @@ public final class Ledger {
     }
     long offset = revision - baseRevision;
     while (duePages.size() <= offset >> PAGE_BITS) {
-      duePages.add(new long[1 << PAGE_BITS]);
+      duePages.add(new long[2 << PAGE_BITS]);
     }
     duePages.get((int) (offset >> PAGE_BITS))[slot(offset)] = dueNanos;
+    duePages.get((int) (offset >> PAGE_BITS))[slot(offset) + 1] = nanos;
     accepted++;
     highestRevision = Math.max(highestRevision, revision);
     if (hot) {
@@ -96,6 +104,16 @@ public final class Ledger {
     onAnswer(number, dueNanos, nanos);
     if (dueNanos >= window.from()) {
       refusedInWindow++;
+    }
+  }
+
+  /** It was refused as {@code overloaded}, and given up. It counts in no other figure. */
+  public synchronized void onShed(long number, long dueNanos, long nanos) {
+    answered.set(Math.toIntExact(number));
+    answers++;
+    if (dueNanos >= window.from()) {
+      shedLatencies.record(nanos - dueNanos);
+      shedSeries.at(dueNanos).events++;
     }
   }
 
@@ -116,6 +134,7 @@ public final class Ledger {
       if (nanos - GRACE_NANOS <= window.to()) {
         answersInTime++;
       }
+      promptAnswers += nanos - dueNanos <= Clock.NANOS_PER_SECOND ? 1 : 0;
       longestGapNanos = Math.max(longestGapNanos, nanos - waitingSinceNanos);
     }
     waitingSinceNanos = Math.max(waitingSinceNanos, nanos);
@@ -148,23 +167,36 @@ public final class Ledger {
 
   /** The due time of the traffic's first commit in a span of revisions, or {@link #UNKNOWN}. */
   long firstDueIn(long first, long last) {
+    return firstTimeIn(first, last, 0);
+  }
+
+  /** The same for the time of its acknowledgement. */
+  long firstAckIn(long first, long last) {
+    return firstTimeIn(first, last, 1);
+  }
+
+  private long firstTimeIn(long first, long last, int column) {
     for (long revision = Math.max(first, baseRevision + 1); revision <= last; revision++) {
-      long due = dueAt(revision);
-      if (due != UNKNOWN) {
-        return due;
+      long nanos = timeAt(revision, column);
+      if (nanos != UNKNOWN) {
+        return nanos;
       }
     }
     return UNKNOWN;
   }
 
   long dueAt(long revision) {
+    return timeAt(revision, 0);
+  }
+
+  private long timeAt(long revision, int column) {
     long offset = revision - baseRevision;
     long page = offset >> PAGE_BITS;
-    return page < duePages.size() ? duePages.get((int) page)[slot(offset)] : UNKNOWN;
+    return page < duePages.size() ? duePages.get((int) page)[slot(offset) + column] : UNKNOWN;
   }
 
   private static int slot(long offset) {
-    return (int) (offset & ((1 << PAGE_BITS) - 1));
+    return 2 * (int) (offset & ((1 << PAGE_BITS) - 1));
   }
 
   NavigableSet<Long> hotRevisions() {
@@ -174,21 +206,27 @@ public final class Ledger {
   /** The figures of a run that has ended. */
   record Totals(
       long answersInTime,
+      long promptAnswers,
       long refused,
       long otherRevisions,
       Latencies.Summary latencies,
       long longestGapNanos,
       Map<Long, String> drops,
-      Series series) {}
+      Series series,
+      Latencies.Summary shedLatencies,
+      Series shedSeries) {}
 
   synchronized Totals totals() {
     return new Totals(
         answersInTime,
+        promptAnswers,
         refusedInWindow,
         highestRevision - baseRevision - accepted,
         latencies.summary(),
         longestGapNanos,
         new TreeMap<>(drops),
-        series);
+        series,
+        shedLatencies.summary(),
+        shedSeries);
   }
 }

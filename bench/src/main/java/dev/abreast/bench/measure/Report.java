@@ -13,7 +13,9 @@ public record Report(
     int consoles,
     double seconds,
     double commitsPerS,
+    double goodputPerS,
     double refusedPerS,
+    double shedPerS,
     double pushesPerS,
     double emptyPushesPerS,
     long resyncs,
@@ -26,7 +28,9 @@ public record Report(
     long otherRevisions,
     double staleShare,
     Summary ackMs,
+    Summary shedMs,
     Summary freshMs,
+    Summary freshFromAckMs,
     Summary unmovedFreshMs,
     Summary hotMs,
     Summary firstSnapshotMs,
@@ -105,7 +109,7 @@ public record Report(
 
   /** Answers and pushes received in one second, and the latencies of the commits due in it. */
   public record Second(
-      int second, long commits, long pushes, double ackP99, double freshP99, double freshMax) {}
+      int second, long commits, long shed, long pushes, double ackP99, double freshP99, double freshMax, double freshFromAckMax) {}
 
   /** Why the run counts as failed; empty if it passed. */
   public List<String> problems() {
@@ -128,7 +132,7 @@ public record Report(
           "%,d commits failed, such as %s"
               .formatted(run.failedCommits, run.failedExamples.getFirst()));
     }
-    if (commitsPerS < LEAST_SHARE_OF_RATE * run.rate) {
+    if (commitsPerS + shedPerS < LEAST_SHARE_OF_RATE * run.rate) {
       problems.add(
           "%,.0f commits/s is under 99%% of the %,.0f asked".formatted(commitsPerS, run.rate));
     }

@@ -50,6 +50,8 @@ public final class Scorer {
   private final Deque<Sample> waiting = new ArrayDeque<>();
   private final Outages outages;
   private final Series series;
+  private final Series fromAckSeries;
+  private final Latencies freshFromAck = new Latencies();
   private final ChurnScore churn;
   private final Map<String, Long> movesByReason = new TreeMap<>();
   private Vitals.Reading hostVitals = new Vitals.Reading(0, 0);
@@ -69,6 +71,7 @@ public final class Scorer {
     this.violations = violations;
     outages = new Outages(window);
     series = new Series(window);
+    fromAckSeries = new Series(window);
     churn = new ChurnScore(window);
     for (Tag tag : tags) {
       Cohort cohort =
@@ -179,6 +182,11 @@ public final class Scorer {
     if (!seat.moved && due >= window.from()) {
       seat.cohort.unmovedFresh.record(push.nanos() - due);
     }
+    if (seat.plain && due >= window.from()) {
+      long lateNanos = Math.max(0, push.nanos() - ledger.firstAckIn(push.first(), push.revision()));
+      freshFromAck.record(lateNanos);
+      fromAckSeries.at(due).latencies.record(lateNanos);
+    }
     Long hot = ledger.hotRevisions().floor(push.revision());
     if (hot != null && hot >= push.first()) {
       for (long revision : ledger.hotRevisions().subSet(push.first(), true, hot, true)) {
@@ -228,7 +236,9 @@ public final class Scorer {
         seats.size(),
         Math.round(window.seconds() * 1000) / 1000.0,
         window.rate(commits.answersInTime()),
+        window.rate(commits.promptAnswers()),
         window.rate(commits.refused()),
+        window.rate(commits.shedLatencies().count()),
         window.rate(plain.pushes + slow.pushes + expensive.pushes),
         window.rate(emptyPushes),
         plain.resyncs,
@@ -241,7 +251,9 @@ public final class Scorer {
         commits.otherRevisions(),
         plain.staleShare(),
         commits.latencies(),
+        commits.shedLatencies(),
         plain.fresh.summary(),
+        freshFromAck.summary(),
         plain.unmovedFresh.summary(),
         plain.hotLatencies(),
         plain.firstSnapshot.summary(),
@@ -258,19 +270,21 @@ public final class Scorer {
         violations.examples(),
         losses.examples(),
         moves.examples(),
-        timeline(commits.series()));
+        timeline(commits.series(), commits.shedSeries()));
   }
 
-  private List<Report.Second> timeline(Series commits) {
+  private List<Report.Second> timeline(Series commits, Series shed) {
     return IntStream.range(0, (int) Math.ceil(window.seconds()))
         .mapToObj(index ->
             new Report.Second(
                 index,
                 commits.second(index).events,
+                shed.second(index).events,
                 series.second(index).events,
                 commits.second(index).latencies.at(99),
                 series.second(index).latencies.at(99),
-                series.second(index).latencies.at(100)))
+                series.second(index).latencies.at(100),
+                fromAckSeries.second(index).latencies.at(100)))
         .toList();
   }
 }

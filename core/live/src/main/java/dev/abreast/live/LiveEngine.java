@@ -143,6 +143,11 @@ public final class LiveEngine {
     return services.room.isSaturated() && context.cluster.silenceMillis() < IN_TOUCH_MILLIS;
   }
 
+  /** How far most groups are behind this node's graph. */
+  public long groupLagMillis() {
+    return Math.max(services.room.usualLagMillis(), coordinator.stalledMillis());
+  }
+
   /** How far the whole node is behind the cluster. */
   public long lagMillis() {
     return services.lagMillis();

@@ -130,6 +130,11 @@ final class GraphHost implements FeedHost {
   }
 
   @Override
+  public long groupLagMillis() {
+    return listener.groupLagMillis();
+  }
+
+  @Override
   public long epoch() {
     return folder.epoch();
   }

@@ -85,6 +85,10 @@ final class Metrics {
             "lag_seconds",
             "The node holds every commit acknowledged this long ago",
             replication.lagMillis() / 1000.0),
+        gauge(
+            "group_lag_seconds",
+            "How far three groups in four are at most behind this node's graph",
+            backend.engine().groupLagMillis() / 1000.0),
         gauge("connections", "Open client connections", backend.traffic().connections()),
         gauge("consoles", "Open WebSockets", backend.traffic().consoles()),
         gauge(
@@ -110,6 +114,10 @@ final class Metrics {
             "Log entries not yet applied",
             log.lastIndex() - log.appliedIndex()),
         gauge("queued_commits", "Commits that wait for a place in the log", voter.queuedCommits()),
+        gauge(
+            "commit_rate_limit",
+            "Commits a second that the leader takes in an overload, or 0 if it has no limit",
+            Double.isFinite(voter.rateLimit()) ? voter.rateLimit() : 0),
         counter(
             "serial_query_runs",
             "Commits whose queries the leader ran one at a time, as after a conflict",

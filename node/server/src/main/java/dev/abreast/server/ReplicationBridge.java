@@ -120,6 +120,12 @@ public final class ReplicationBridge implements Replication.Listener {
     return new ClientLoad(traffic.consoles(), (int) stats.groups(), full, cores, usage.latest());
   }
 
+  @Override
+  public long groupLagMillis() {
+    LiveEngine running = engine;
+    return running == null ? 0 : running.groupLagMillis();
+  }
+
   private record Link(Replication replication) implements ClusterLink {
     @Override
     public String clusterId() {

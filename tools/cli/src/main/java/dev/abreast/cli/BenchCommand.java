@@ -57,6 +57,19 @@ final class BenchCommand implements Callable<Integer> {
   private double seconds = Double.POSITIVE_INFINITY;
 
   @Option(
+      names = "--surge",
+      paramLabel = "SECONDS",
+      description =
+          "Raise the rate for the first measured seconds, and give up commits that are refused.")
+  private double surgeSeconds;
+
+  @Option(
+      names = "--surge-factor",
+      paramLabel = "N",
+      description = "How many times the rate a surge has (default: 2).")
+  private double surgeFactor = 2;
+
+  @Option(
       names = "--warmup",
       paramLabel = "N",
       description = "Seconds of commits before that, left out of the figures (default: 0).")
@@ -113,6 +126,9 @@ final class BenchCommand implements Callable<Integer> {
     if (!loadOnly && peak == (rate > 0)) {
       throw new IllegalArgumentException("give either a positive --rate or --peak");
     }
+    if (peak && surgeSeconds > 0) {
+      throw new IllegalArgumentException("--surge needs a --rate");
+    }
     if (hosts == null ? listen != null : hosts < 1) {
       throw new IllegalArgumentException("--hosts must be positive, and --listen needs it");
     }
@@ -120,7 +136,7 @@ final class BenchCommand implements Callable<Integer> {
     int connections =
         writers != null ? writers : Math.min(MOST_WRITERS, options.target().urls().size());
     Pace pace =
-        new Pace(rate, inFlight, warmup, seconds, skipCommits, connections, options.patience());
+        new Pace(rate, inFlight, warmup, seconds, skipCommits, connections, options.patience(), new Pace.Surge(surgeFactor, surgeSeconds));
     Bench bench = new Bench(options.target(), options.folder(), pace, System.err::println);
     if (loadOnly) {
       bench.loadGraph();

@@ -31,6 +31,11 @@ public interface FeedHost {
   /** Any thread may ask. */
   ClientLoad load();
 
+  /** How far most of the node's groups are behind its graph. */
+  default long groupLagMillis() {
+    return 0;
+  }
+
   /**
    * Rises each time the cluster grows from one voter or shrinks to one: it is odd with one voter,
    * even with several, and 0 until the node has heard. A voter that was put back to when it was

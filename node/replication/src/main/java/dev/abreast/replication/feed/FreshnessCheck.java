@@ -180,6 +180,12 @@ final class FreshnessCheck {
     return environment.nanoTime() - appliedNanos;
   }
 
+  /** How long ago it asked for the oldest answer that the graph has yet to reach, or 0. */
+  long backlogNanos() {
+    Mark oldest = unapplied.isEmpty() ? unchecked.peek() : unapplied.peek();
+    return oldest == null ? 0 : environment.nanoTime() - oldest.sentNanos();
+  }
+
   /** The leader read its clock after the request was sent, and before now. Any thread may ask. */
   long clockMillis(long ownMillis) {
     Mark last = newest;

@@ -97,6 +97,7 @@ final class Leadership implements Upstream {
 
   void onTick() {
     onBlocks();
+    consensus.onConsoleLag(feed.consoleLag());
     Progress own = consensus.progress();
     if (service.hasFailed(
         feed.environment.nanoTime(),

@@ -1,5 +1,6 @@
 package dev.abreast.replication.feed;
 
+import dev.abreast.graph.decide.ConsoleLag;
 import static dev.abreast.replication.feed.Timing.MILLISECOND;
 
 import dev.abreast.graph.Applied;
@@ -231,6 +232,11 @@ public final class SimRaft implements AutoCloseable {
     @Override
     public void submit(List<byte[]> commits, Consumer<List<Outcome>> answer) {
       sequencer.submit(commits, answer);
+    }
+
+    @Override
+    public void onConsoleLag(ConsoleLag consoles) {
+      sequencer.onConsoleLag(consoles);
     }
 
     private void propose(PlannedEntry entry) {

@@ -1,5 +1,6 @@
 package dev.abreast.server.port;
 
+import dev.abreast.graph.decide.Sequencer;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
@@ -55,6 +56,7 @@ final class CommitRetry {
     if (outcome instanceof Failure failure
         && failure.code() == ErrorCode.OVERLOADED
         && !failure.equals(Backend.LEVEL_UNKNOWN)
+        && !failure.equals(Sequencer.TOO_MANY)
         && waitedNanos < TIMEOUT_NANOS
         && isInOrder.getAsBoolean()) {
       long pauseMillis =

@@ -1,0 +1,176 @@
+package dev.abreast.graph.decide;
+
+import java.util.ArrayDeque;
+
+/**
+ * Decides how many commits a second the leader takes, so that consoles stay fresh and no queue of
+ * commits stands. There is no limit until nodes are late and the commits are to blame: either
+ * clearly more are offered than the cluster has lately taken with ease, or most nodes stay late
+ * with no more groups than before. So a hot commit, a crowd or one slow node sets none.
+ *
+ * <p>The limit then follows the lag, by proportional and integral control of its logarithm. Rates
+ * are in the units of {@link RateLimit}. One thread at a time may use it.
+ */
+final class FlowControl {
+  static final double NO_LIMIT = Double.POSITIVE_INFINITY;
+
+  private static final double LEAST_RATE = 100;
+  private static final long TARGET_MILLIS = ConsoleLag.LATE_MILLIS;
+  private static final long ENGAGE_MILLIS = 300;
+
+  /** A lag past this cuts the limit no faster, since the backlog must get time to drain. */
+  private static final long MOST_LAG_MILLIS = 1500;
+
+  private static final double SURGE = 1.2;
+  private static final double CROWD = 1.1;
+  private static final double FIRST_CUT = 0.65;
+
+  /** The limit's relative change for each second of lag, at once and in each second. */
+  private static final double PROPORTIONAL = 1.2;
+
+  private static final double INTEGRAL = 1;
+
+  /** The limit stays above these shares, or if most nodes are late, half of the lower rate. */
+  private static final double SHARE_OF_USUAL = 0.7;
+
+  private static final double SHARE_OF_SURGE = 0.25;
+
+  private static final long STUCK_MILLIS = 2000;
+  private static final long UNNEEDED_MILLIS = 2000;
+
+  /** A new leader watches for this long, since it knows no usual rate. */
+  private static final long LEARNING_MILLIS = 5000;
+
+  /** After so long with no tick, this voter has not led in between. */
+  private static final long BREAK_MILLIS = 3000;
+
+  private static final long KEPT_MILLIS = 11_000;
+  private static final double USUAL_HALF_LIFE_MILLIS = 30_000;
+
+  /** The first two counts are running totals. */
+  private record Sample(long millis, long offered, long admitted, long groups, long lagMillis) {}
+
+  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private double limit = NO_LIMIT;
+  private double floor;
+
+  /** The rate at which the limit was set. */
+  private double surgeRate;
+
+  /** The highest rate that the cluster has lately kept up for some seconds. */
+  private double usualRate;
+
+  private long usualGroups;
+  private long startedMillis;
+  private long mostWereWellMillis;
+  private long neededMillis;
+
+  /**
+   * Returns the new limit. It should be called several times a second.
+   *
+   * @param waitMillis for how long the first commit in the leader's queue has waited
+   * @param offered a running total
+   * @param admitted the same
+   */
+  double tick(long nowMillis, ConsoleLag consoles, long waitMillis, long offered, long admitted) {
+    long lagMillis = Math.min(MOST_LAG_MILLIS, Math.max(consoles.worstMillis(), waitMillis));
+    var now = new Sample(nowMillis, offered, admitted, consoles.groups(), lagMillis);
+    Sample last = samples.peekLast();
+    if (last == null || nowMillis - last.millis > BREAK_MILLIS) {
+      startOver(nowMillis);
+      last = now;
+    }
+    samples.add(now);
+    while (nowMillis - samples.getFirst().millis > KEPT_MILLIS) {
+      samples.remove();
+    }
+    boolean isWidespread = consoles.isWidespread() || waitMillis > TARGET_MILLIS;
+    mostWereWellMillis = isWidespread ? mostWereWellMillis : nowMillis;
+    boolean isLearning = nowMillis - startedMillis < LEARNING_MILLIS;
+    if (limit != NO_LIMIT) {
+      steer(last, now, isWidespread);
+    } else if (isLearning || lagMillis <= TARGET_MILLIS) {
+      learn(nowMillis - last.millis);
+    } else if (lagMillis > ENGAGE_MILLIS && areCommitsToBlame(now)) {
+      surgeRate = admittedRate(500, 0);
+      floor = Math.max(SHARE_OF_USUAL * usualRate, SHARE_OF_SURGE * surgeRate);
+      neededMillis = nowMillis;
+      setLimit(FIRST_CUT * surgeRate, isWidespread);
+    }
+    return limit;
+  }
+
+  private void startOver(long nowMillis) {
+    samples.clear();
+    limit = NO_LIMIT;
+    usualRate = 0;
+    startedMillis = nowMillis;
+    mostWereWellMillis = nowMillis;
+  }
+
+  /** It leaves out the last moments, whose effect has yet to show. */
+  private void learn(long stepMillis) {
+    double faded = usualRate * Math.pow(0.5, stepMillis / USUAL_HALF_LIFE_MILLIS);
+    usualRate = Math.max(faded, admittedRate(KEPT_MILLIS, 1000));
+    usualGroups = before(1000).groups;
+  }
+
+  private void steer(Sample last, Sample now, boolean isWidespread) {
+    if (now.offered - last.offered > now.admitted - last.admitted) {
+      neededMillis = now.millis;
+    } else if (now.millis - neededMillis > UNNEEDED_MILLIS && now.lagMillis <= TARGET_MILLIS) {
+      limit = NO_LIMIT;
+      return;
+    }
+    double excess = (now.lagMillis - TARGET_MILLIS) / 1000.0;
+    double rise = (now.lagMillis - last.lagMillis) / 1000.0;
+    double seconds = (now.millis - last.millis) / 1000.0;
+    double factor = Math.exp(-PROPORTIONAL * rise - INTEGRAL * excess * seconds);
+    if (areCommitsToBlame(now)) {
+      setLimit(limit * factor, isWidespread);
+    } else {
+      limit = Math.max(limit * factor, Math.min(limit, usualCeiling()));
+    }
+  }
+
+  private void setLimit(double wanted, boolean isWidespread) {
+    if (isWidespread) {
+      floor = Math.min(floor, Math.min(surgeRate, usualRate) / 2);
+    }
+    limit = Math.max(wanted, Math.max(floor, LEAST_RATE));
+  }
+
+  private boolean areCommitsToBlame(Sample now) {
+    double usual = usualCeiling();
+    boolean isSurge = offeredRate(500, 0) > usual && offeredRate(1750, 750) > usual;
+    boolean isCrowd = now.groups > CROWD * Math.max(usualGroups, before(KEPT_MILLIS).groups);
+    return !isCrowd && (isSurge || now.millis - mostWereWellMillis > STUCK_MILLIS);
+  }
+
+  private double usualCeiling() {
+    return SURGE * Math.max(usualRate, LEAST_RATE);
+  }
+
+  private double offeredRate(long fromMillisAgo, long toMillisAgo) {
+    Sample from = before(fromMillisAgo);
+    Sample to = before(toMillisAgo);
+    return 1000.0 * (to.offered - from.offered) / Math.max(1, to.millis - from.millis);
+  }
+
+  private double admittedRate(long fromMillisAgo, long toMillisAgo) {
+    Sample from = before(fromMillisAgo);
+    Sample to = before(toMillisAgo);
+    return 1000.0 * (to.admitted - from.admitted) / Math.max(1, to.millis - from.millis);
+  }
+
+  /** The newest sample that is at least so old, or else the oldest. */
+  private Sample before(long millisAgo) {
+    long thenMillis = samples.getLast().millis - millisAgo;
+    for (Sample sample : samples.reversed()) {
+      if (sample.millis <= thenMillis) {
+        return sample;
+      }
+    }
+    return samples.getFirst();
+  }
+}
