@@ -65,3 +65,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The graph fills over 80% of its room on {{ $labels.instance }}. Add memory before commits are refused."
+      - alert: AbreastDiskIsNearlyFull
+        expr: >
+          abreast_disk_free_bytes < 0.1 * abreast_disk_bytes
+          or abreast_disk_free_bytes < 2 * abreast_graph_size_bytes + 256 * 1024 * 1024
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The data folder of {{ $labels.instance }} is short of disk space. Add some before commits are refused."
+      - alert: AbreastTakesOnlyDeletes
+        expr: abreast_disks_full == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Most voters' disks in {{ $labels.job }} are nearly full, so it refuses commits that store data. Free some space."

@@ -23,8 +23,8 @@ function snapshot(n) {
 const keptIn = (n) => fs.readdirSync(n.data).filter((name) => /^(set-aside|before)-/.test(name));
 
 /** Mounts a file system of this size, which needs root. */
-function smallDisk(mib) {
-  const disk = `${dir()}/small`;
+function smallDisk(mib, name = "small") {
+  const disk = `${dir()}/${name}`;
   fs.mkdirSync(disk);
   cp.execFileSync("mount", ["-t", "tmpfs", "-o", `size=${mib}m`, "tmpfs", disk]);
   cleanups.push(() => cp.execFileSync("umount", ["-l", disk]));

@@ -1,5 +1,6 @@
 package dev.abreast.replication;
 
+import dev.abreast.graph.decide.DiskRoom;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.graph.Block;
@@ -127,6 +128,11 @@ final class GraphHost implements FeedHost {
   @Override
   public ClientLoad load() {
     return listener.load();
+  }
+
+  @Override
+  public DiskRoom diskRoom() {
+    return folder.space().room();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.abreast.server;
 
+import java.io.File;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphStats;
 import dev.abreast.live.terms.LiveStats;
@@ -38,7 +39,7 @@ final class Metrics {
   private final Backend backend;
   private final PrometheusRegistry registry;
 
-  Metrics(Backend backend, PrometheusRegistry registry) {
+  Metrics(Backend backend, PrometheusRegistry registry, File data) {
     this.backend = backend;
     this.registry = registry;
     JvmMemoryMetrics.builder().register(registry);
@@ -54,6 +55,7 @@ final class Metrics {
             .register(registry);
     backend.engine().observePushDelay(millis -> pushSeconds.observe(Unit.millisToSeconds(millis)));
     register(this::node);
+    register(() -> disk(data));
     register(() -> voter(backend.replication().voterStats()));
     register(
         () -> backend.replication().hasGraph() ? graph(backend.replication().graph()) : List.of());
@@ -101,6 +103,12 @@ final class Metrics {
             backend.traffic().unsentBytes()));
   }
 
+  private static List<MetricSnapshot> disk(File data) {
+    return List.of(
+        gauge("disk_bytes", "The size of the data folder's file system", data.getTotalSpace()),
+        gauge("disk_free_bytes", "What is free there", data.getUsableSpace()));
+  }
+
   private static List<MetricSnapshot> voter(Voter.@Nullable Stats voter) {
     if (voter == null) {
       return List.of();
@@ -118,6 +126,10 @@ final class Metrics {
             "commit_rate_limit",
             "Commits a second that the leader takes in an overload, or 0 if it has no limit",
             Double.isFinite(voter.rateLimit()) ? voter.rateLimit() : 0),
+        gauge(
+            "disks_full",
+            "1 if this leader takes only deletes, because most voters' disks are nearly full",
+            voter.refusesData() ? 1 : 0),
         counter(
             "serial_query_runs",
             "Commits whose queries the leader ran one at a time, as after a conflict",

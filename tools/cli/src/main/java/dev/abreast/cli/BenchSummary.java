@@ -12,7 +12,9 @@ final class BenchSummary {
   static String of(Report report, @Nullable Summary floor) {
     Table table = new Table(List.of("ms", "p50", "p99", "p999", "max", "count"));
     add(table, "ack", report.ackMs());
+    add(table, "  given up as overloaded", report.shedMs());
     add(table, "fresh", report.freshMs());
+    add(table, "  from the ack", report.freshFromAckMs());
     add(table, "hot", report.hotMs());
     add(table, "  bare broadcast", floor);
     add(table, "  fresh, untouched meanwhile", report.hot().untouchedFreshMs());
@@ -28,6 +30,7 @@ final class BenchSummary {
         """
 
         %,d consoles for %.1f s: %,.0f commits/s (%,.0f refused), %,.0f pushes/s
+        %,.0f commits/s had an outcome within 1 s, and %,.0f/s were given up as overloaded
         stale share %.4f%%, %,d resyncs, %,d reconnects, longest gap in answers %,.0f ms
         %,d checked against reads (%,d skipped), %,d violations, %,d consoles lost
         the generator used %.2f cores, and paused for at most %.1f ms
@@ -38,6 +41,8 @@ final class BenchSummary {
                 report.commitsPerS(),
                 report.refusedPerS(),
                 report.pushesPerS(),
+                report.goodputPerS(),
+                report.shedPerS(),
                 100 * report.staleShare(),
                 report.resyncs(),
                 report.reconnects(),

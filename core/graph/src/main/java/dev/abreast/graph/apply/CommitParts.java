@@ -1,5 +1,7 @@
 package dev.abreast.graph.apply;
 
+import dev.abreast.cypher.bulk.BulkStatement;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.graph.CommitCodec;
@@ -17,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** An encoded commit as a leader sees it: what it says, and how it is logged once it is decided. */
 public final class CommitParts {
+  /** The keyword of a clause that stores. A match inside a string errs on the safe side. */
+  private static final Pattern STORING_CLAUSE =
+      Pattern.compile("(?<![\\w.:$])(CREATE|MERGE|SET)\\b", Pattern.CASE_INSENSITIVE);
+
   public final EncodedCommit commit = new EncodedCommit();
 
   /** Opens a commit, decided or not. What was said of the one before no longer holds. */
@@ -72,6 +78,44 @@ public final class CommitParts {
       changes.add(ChangeReader.next(commit));
     }
     return changes;
+  }
+
+  /**
+   * Whether it may do more than delete and remove. A bulk update's bookmark doesn't count. The
+   * commit must not be decided yet.
+   */
+  public boolean mayStoreData() {
+    if (commit.awaitsLevel) {
+      return true;
+    }
+    Bytes in = commit.in.seek(commit.changesAt);
+    for (int count = commit.changeCount; count > 0; count--) {
+      Change change = ChangeReader.next(commit);
+      if (change instanceof Change.Link
+          || (change instanceof Change.Put put
+              && !put.vertex().label().equals(BulkStatement.BOOKMARK_LABEL))) {
+        return true;
+      }
+    }
+    if (!commit.hasQueries) {
+      return false;
+    }
+    for (int count = guardCount(); count > 0; count--) {
+      int flags = in.readByte();
+      if ((flags & CommitFormat.BY_QUERY) == 0) {
+        QueryGuards.skipPlainGuard(flags, in);
+      } else {
+        QueryGuards.skipGuard(flags, in);
+      }
+    }
+    for (int count = in.readVarint(); count > 0; count--) {
+      in.readVarint();
+      if (STORING_CLAUSE.matcher(in.readString()).find()) {
+        return true;
+      }
+      in.skipSized();
+    }
+    return false;
   }
 
   /** The guards that the log itself checks. The commit must be plain, or decided. */

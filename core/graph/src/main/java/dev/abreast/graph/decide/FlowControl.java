@@ -16,14 +16,18 @@ final class FlowControl {
 
   private static final double LEAST_RATE = 100;
   private static final long TARGET_MILLIS = ConsoleLag.LATE_MILLIS;
-  private static final long ENGAGE_MILLIS = 300;
+  private static final long ENGAGE_MILLIS = 250;
 
   /** A lag past this cuts the limit no faster, since the backlog must get time to drain. */
   private static final long MOST_LAG_MILLIS = 1500;
 
   private static final double SURGE = 1.2;
   private static final double CROWD = 1.1;
-  private static final double FIRST_CUT = 0.65;
+
+  /** The first limit lies between these shares of the rate until then. */
+  private static final double LEAST_FIRST_SHARE = 0.3;
+
+  private static final double MOST_FIRST_SHARE = 0.8;
 
   /** The limit's relative change for each second of lag, at once and in each second. */
   private static final double PROPORTIONAL = 1.2;
@@ -91,13 +95,20 @@ final class FlowControl {
       steer(last, now, isWidespread);
     } else if (isLearning || lagMillis <= TARGET_MILLIS) {
       learn(nowMillis - last.millis);
-    } else if (lagMillis > ENGAGE_MILLIS && areCommitsToBlame(now)) {
+    } else if (lagMillis > ENGAGE_MILLIS && !isCrowd(now) && areCommitsToBlame(now)) {
       surgeRate = admittedRate(500, 0);
       floor = Math.max(SHARE_OF_USUAL * usualRate, SHARE_OF_SURGE * surgeRate);
       neededMillis = nowMillis;
-      setLimit(FIRST_CUT * surgeRate, isWidespread);
+      setLimit(surgeRate * shareServed(now), isWidespread);
     }
     return limit;
+  }
+
+  /** A queue that serves half of what comes grows half a second later in each second. */
+  private double shareServed(Sample now) {
+    Sample earlier = before(500);
+    double growth = (double) (now.lagMillis - earlier.lagMillis) / Math.max(1, now.millis - earlier.millis);
+    return Math.clamp(1 - growth, LEAST_FIRST_SHARE, MOST_FIRST_SHARE);
   }
 
   private void startOver(long nowMillis) {
@@ -116,7 +127,8 @@ final class FlowControl {
   }
 
   private void steer(Sample last, Sample now, boolean isWidespread) {
-    if (now.offered - last.offered > now.admitted - last.admitted) {
+    boolean isRefusing = now.offered - last.offered > now.admitted - last.admitted;
+    if (isRefusing) {
       neededMillis = now.millis;
     } else if (now.millis - neededMillis > UNNEEDED_MILLIS && now.lagMillis <= TARGET_MILLIS) {
       limit = NO_LIMIT;
@@ -126,7 +138,7 @@ final class FlowControl {
     double rise = (now.lagMillis - last.lagMillis) / 1000.0;
     double seconds = (now.millis - last.millis) / 1000.0;
     double factor = Math.exp(-PROPORTIONAL * rise - INTEGRAL * excess * seconds);
-    if (areCommitsToBlame(now)) {
+    if (!isCrowd(now) && (isRefusing || areCommitsToBlame(now))) {
       setLimit(limit * factor, isWidespread);
     } else {
       limit = Math.max(limit * factor, Math.min(limit, usualCeiling()));
@@ -142,9 +154,13 @@ final class FlowControl {
 
   private boolean areCommitsToBlame(Sample now) {
     double usual = usualCeiling();
-    boolean isSurge = offeredRate(500, 0) > usual && offeredRate(1750, 750) > usual;
-    boolean isCrowd = now.groups > CROWD * Math.max(usualGroups, before(KEPT_MILLIS).groups);
-    return !isCrowd && (isSurge || now.millis - mostWereWellMillis > STUCK_MILLIS);
+    boolean isSurge = offeredRate(500, 0) > usual && offeredRate(1600, 600) > usual;
+    return isSurge || now.millis - mostWereWellMillis > STUCK_MILLIS;
+  }
+
+  /** The nodes refuse or end newcomers themselves, which must come before refusing commits. */
+  private boolean isCrowd(Sample now) {
+    return now.groups > CROWD * Math.max(usualGroups, before(KEPT_MILLIS).groups);
   }
 
   private double usualCeiling() {

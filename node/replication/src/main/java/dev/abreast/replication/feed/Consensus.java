@@ -1,5 +1,6 @@
 package dev.abreast.replication.feed;
 
+import dev.abreast.graph.decide.DiskRoom;
 import dev.abreast.graph.decide.ConsoleLag;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
@@ -47,8 +48,8 @@ public interface Consensus {
   /** Commits on the leader, in order, and always answers. */
   void submit(List<byte[]> commits, Consumer<List<Outcome>> answer);
 
-  /** Tells the leader's flow control of the whole cluster, at each tick. */
-  void onConsoleLag(ConsoleLag consoles);
+  /** Tells the leader, at each tick, what decides how many commits the cluster can take. */
+  void onReports(ConsoleLag consoles, DiskRoom room);
 
   /** Gives a revision at least as new as any committed before the call, or never answers. */
   void confirm(LongConsumer answer);

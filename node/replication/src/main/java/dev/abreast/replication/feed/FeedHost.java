@@ -1,5 +1,6 @@
 package dev.abreast.replication.feed;
 
+import dev.abreast.graph.decide.DiskRoom;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.replication.peer.Address;
 import java.util.List;
@@ -30,6 +31,11 @@ public interface FeedHost {
 
   /** Any thread may ask. */
   ClientLoad load();
+
+  /** A voter's, as last measured. */
+  default DiskRoom diskRoom() {
+    return DiskRoom.UNKNOWN;
+  }
 
   /** How far most of the node's groups are behind its graph. */
   default long groupLagMillis() {

@@ -1,5 +1,7 @@
 package dev.abreast.replication.feed;
 
+import java.util.ArrayList;
+import dev.abreast.graph.decide.DiskRoom;
 import dev.abreast.replication.feed.HistoryVote.Testimony;
 import dev.abreast.replication.feed.Message.Disputed;
 import dev.abreast.replication.feed.Message.Outvoted;
@@ -97,7 +99,7 @@ final class Leadership implements Upstream {
 
   void onTick() {
     onBlocks();
-    consensus.onConsoleLag(feed.consoleLag());
+    consensus.onReports(feed.consoleLag(), diskRoom());
     Progress own = consensus.progress();
     if (service.hasFailed(
         feed.environment.nanoTime(),
@@ -115,6 +117,17 @@ final class Leadership implements Upstream {
       LOG.warn("This leader has been applying log entry {} for a minute.", own.index() + 1);
     }
     hangs = isStuck;
+  }
+
+  private DiskRoom diskRoom() {
+    List<Address> voters = consensus.voters();
+    List<DiskRoom> heard = new ArrayList<>(List.of(feed.host.diskRoom()));
+    for (Child follower : feed.downstream.testimonies().keySet()) {
+      if (voters.contains(follower.address())) {
+        heard.add(follower.diskRoom());
+      }
+    }
+    return DiskRoom.ofMajority(heard, voters.size());
   }
 
   /** The ring may have grown. */

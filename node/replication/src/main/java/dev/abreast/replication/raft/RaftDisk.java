@@ -52,7 +52,7 @@ final class RaftDisk implements Closeable {
     String checkpointDamage = loadCheckpoint(machine);
     Path files = Disk.createFolder(filesOf(folder));
     LogScan scan = LogScan.of(files, checkpointPosition());
-    log = new SegmentLog(files, scan, onFatal);
+    log = new SegmentLog(files, scan, folder.space()::makeRoomFor, onFatal);
     vote = openVote(folder);
     appliedMark = new AppliedMark(files);
     witness = new Witness(files);

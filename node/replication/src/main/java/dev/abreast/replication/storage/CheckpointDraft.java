@@ -97,6 +97,9 @@ public final class CheckpointDraft implements WritableByteChannel {
   }
 
   private void writeChunk() throws IOException {
+    if (!DiskSpace.canSpare(file, chunk.position())) {
+      throw new IOException("No space left on device for " + file);
+    }
     int length = chunk.position() - CHUNK_HEADER_BYTES;
     int checksum = CheckpointFile.checksum(chunks, chunk.slice(CHUNK_HEADER_BYTES, length));
     chunk.flip().putInt(0, length).putInt(Integer.BYTES, checksum);

@@ -199,7 +199,15 @@ public final class Checkpoints {
 
   /** The size of all the files, drafts too. One that is deleted meanwhile counts as empty. */
   public long bytes() {
-    File[] files = folder.toFile().listFiles();
+    return bytesOf(folder.toFile().listFiles());
+  }
+
+  /** The size of those that are being written. */
+  public long draftBytes() {
+    return bytesOf(folder.toFile().listFiles((_, name) -> name.endsWith(".draft")));
+  }
+
+  private static long bytesOf(File @Nullable [] files) {
     return files == null ? 0 : Stream.of(files).mapToLong(File::length).sum();
   }
 

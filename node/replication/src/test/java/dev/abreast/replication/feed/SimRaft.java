@@ -1,5 +1,6 @@
 package dev.abreast.replication.feed;
 
+import dev.abreast.graph.decide.DiskRoom;
 import dev.abreast.graph.decide.ConsoleLag;
 import static dev.abreast.replication.feed.Timing.MILLISECOND;
 
@@ -235,8 +236,8 @@ public final class SimRaft implements AutoCloseable {
     }
 
     @Override
-    public void onConsoleLag(ConsoleLag consoles) {
-      sequencer.onConsoleLag(consoles);
+    public void onReports(ConsoleLag consoles, DiskRoom room) {
+      sequencer.onReports(consoles, room);
     }
 
     private void propose(PlannedEntry entry) {

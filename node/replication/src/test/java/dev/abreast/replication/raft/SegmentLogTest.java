@@ -83,7 +83,7 @@ class SegmentLogTest {
                 file.equals(first)
                     ? Segment.open(file, new BadPageChannel(file, 4_096), 0)
                     : Segment.open(file, 0));
-    log = new SegmentLog(folder, scan, failures::add);
+    log = new SegmentLog(folder, scan, _ -> {}, failures::add);
 
     assertThat(scan.damage()).contains("what follows entry 1 can't be read");
   }
@@ -358,7 +358,7 @@ class SegmentLogTest {
   private void open(LogPosition checkpoint) throws IOException {
     LogScan scan = LogScan.of(folder, checkpoint);
     damage = scan.damage();
-    log = new SegmentLog(folder, scan, failures::add);
+    log = new SegmentLog(folder, scan, _ -> {}, failures::add);
   }
 
   private List<LogEntry> append(long term, int count, int length) {
