@@ -83,6 +83,9 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | --- | --- | --- |
 | [Serving from level 10](serving-from-level-ten.md) | no voter is admitted without the status of those that admit it | `AdmissionTest`, for rounds, barriers and stop tokens |
 | | every client's commit passes a feed's route | `OldLevelTest` |
+| [Flow control](flow-control.md) | a refused commit leaves no trace, and fewer commits make nodes less late | it is refused before the leader's queue. `OwnLagTest` and `FlowControlTest` cover nodes that stay late. It keeps 11 s of samples and 10,000 origins |
+| [Full disks](full-disks.md) | a refusal outside the log says nothing of an earlier attempt | it has no revision, which `FullDisksTest` checks. A commit that it wrongly takes for a delete only uses up the reserve |
+| [Evaluations in turn](evaluations-in-turn.md) | no long job waits for another while it holds a turn | each keeps one turn in four, which `SlowLaneTest` checks. `RandomScheduleTest` shrinks the slices |
 | [One thread on crowded cores](crowded-cores.md) | no answer depends on the thread that advances a view | `RandomScheduleTest` and `RandomSharingTest` switch it at their ticks. It keeps nothing |
 | `VoterFolderCheck` | a leader's summary counts only voters that run and are ready | `FormerVoterTest`. It keeps one address on disk |
 | [Idle memory for the heap](idle-memory.md) | memory that is unused now can be spared, and the graph's limit leaves room for the whole heap | `HeapTest`, with and without idle memory. It stays within the heap's limit |

@@ -20,7 +20,8 @@ run(async () => {
     return answer.code ?? "committed";
   }
   for (let i = 0; i < 3; i++) await write();
-  const hasBallast = (n) => fs.statSync(`${n.data}/ballast`, { throwIfNoEntry: false })?.size >= 8 << 20;
+  const hasBallast = (n) =>
+    fs.statSync(`${n.data}/ballast`, { throwIfNoEntry: false })?.size >= 8 << 20;
   if (!(await until(() => voters.every(hasBallast)))) throw Error("a voter has no ballast");
 
   const refused = until(async () => (await write()) === "graph_full");
@@ -35,7 +36,8 @@ run(async () => {
   c = await up(voters[0].start());
   seen.deleted = (await commit({ delete: ["Note", acknowledged.shift()] })).op === "committed";
   seen.stillRefused = (await write()) === "graph_full";
-  const alerts = async () => (await Promise.all(voters.map((n) => n.metrics()))).some((m) => m.disks_full === 1);
+  const alerts = async () =>
+    (await Promise.all(voters.map((n) => n.metrics()))).some((m) => m.disks_full === 1);
   seen.alerted = !!(await until(alerts));
 
   for (const disk of disks) fs.rmSync(`${disk}/filler`);

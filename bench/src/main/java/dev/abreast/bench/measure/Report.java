@@ -109,7 +109,14 @@ public record Report(
 
   /** Answers and pushes received in one second, and the latencies of the commits due in it. */
   public record Second(
-      int second, long commits, long shed, long pushes, double ackP99, double freshP99, double freshMax, double freshFromAckMax) {}
+      int second,
+      long commits,
+      long shed,
+      long pushes,
+      double ackP99,
+      double freshP99,
+      double freshMax,
+      double freshFromAckMax) {}
 
   /** Why the run counts as failed; empty if it passed. */
   public List<String> problems() {

@@ -38,6 +38,22 @@ class ScorerTest {
   }
 
   @Test
+  void countsGoodputAndShedCommitsApartAndTimesPushesFromTheAckToo() {
+    ledger.onSent(3);
+    ledger.onAccepted(0, ms(2000), false, 101, ms(2010));
+    ledger.onShed(1, ms(2001), ms(2006));
+    ledger.onAccepted(2, ms(2002), false, 102, ms(5000));
+    push(0, 102, 102, 5020);
+
+    Report report = report();
+
+    assertThat(List.of(report.commitsPerS(), report.goodputPerS(), report.shedPerS()))
+        .containsExactly(0.2, 0.1, 0.1);
+    assertThat(report.shedMs().max()).isCloseTo(5, within(0.1));
+    assertThat(report.freshFromAckMs().max()).isCloseTo(20, within(0.1));
+  }
+
+  @Test
   void timesTheChangesThatWereAskedForInTheWindow() {
     scorer.accept(
         List.of(new Sample.Changed(0, ms(1100), ms(500)), new Sample.Changed(1, ms(2030), ms(30))));

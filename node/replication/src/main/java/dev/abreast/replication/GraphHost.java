@@ -1,12 +1,12 @@
 package dev.abreast.replication;
 
-import dev.abreast.graph.decide.DiskRoom;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.graph.Block;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Head;
+import dev.abreast.graph.decide.DiskRoom;
 import dev.abreast.replication.feed.ClientLoad;
 import dev.abreast.replication.feed.FeedHost;
 import dev.abreast.replication.peer.Address;

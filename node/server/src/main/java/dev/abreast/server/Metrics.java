@@ -1,6 +1,5 @@
 package dev.abreast.server;
 
-import java.io.File;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphStats;
 import dev.abreast.live.terms.LiveStats;
@@ -26,6 +25,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

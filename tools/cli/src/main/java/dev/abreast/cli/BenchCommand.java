@@ -136,7 +136,15 @@ final class BenchCommand implements Callable<Integer> {
     int connections =
         writers != null ? writers : Math.min(MOST_WRITERS, options.target().urls().size());
     Pace pace =
-        new Pace(rate, inFlight, warmup, seconds, skipCommits, connections, options.patience(), new Pace.Surge(surgeFactor, surgeSeconds));
+        new Pace(
+            rate,
+            inFlight,
+            warmup,
+            seconds,
+            skipCommits,
+            connections,
+            options.patience(),
+            new Pace.Surge(surgeFactor, surgeSeconds));
     Bench bench = new Bench(options.target(), options.folder(), pace, System.err::println);
     if (loadOnly) {
       bench.loadGraph();

@@ -1,9 +1,8 @@
 package dev.abreast.graph.apply;
 
-import dev.abreast.cypher.bulk.BulkStatement;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.abreast.cypher.bulk.BulkStatement;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.CommitFormat;
 import dev.abreast.graph.Envelope;
@@ -15,6 +14,7 @@ import dev.abreast.model.RetryKey;
 import dev.abreast.model.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An encoded commit as a leader sees it: what it says, and how it is logged once it is decided. */

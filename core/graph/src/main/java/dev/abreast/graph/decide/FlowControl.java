@@ -107,7 +107,8 @@ final class FlowControl {
   /** A queue that serves half of what comes grows half a second later in each second. */
   private double shareServed(Sample now) {
     Sample earlier = before(500);
-    double growth = (double) (now.lagMillis - earlier.lagMillis) / Math.max(1, now.millis - earlier.millis);
+    double growth =
+        (double) (now.lagMillis - earlier.lagMillis) / Math.max(1, now.millis - earlier.millis);
     return Math.clamp(1 - growth, LEAST_FIRST_SHARE, MOST_FIRST_SHARE);
   }
 

@@ -1,7 +1,7 @@
 package dev.abreast.replication.feed;
 
-import dev.abreast.graph.decide.DiskRoom;
 import dev.abreast.graph.decide.ConsoleLag;
+import dev.abreast.graph.decide.DiskRoom;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.replication.peer.Address;

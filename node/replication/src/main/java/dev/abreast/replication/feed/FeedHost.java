@@ -1,7 +1,7 @@
 package dev.abreast.replication.feed;
 
-import dev.abreast.graph.decide.DiskRoom;
 import dev.abreast.graph.FeatureLevel;
+import dev.abreast.graph.decide.DiskRoom;
 import dev.abreast.replication.peer.Address;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package dev.abreast.replication.feed;
 
-import java.util.ArrayList;
 import dev.abreast.graph.decide.DiskRoom;
 import dev.abreast.replication.feed.HistoryVote.Testimony;
 import dev.abreast.replication.feed.Message.Disputed;
@@ -9,6 +8,7 @@ import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Epochs;
 import dev.abreast.replication.raft.Progress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -60,7 +60,15 @@ final class Parent implements Upstream, Connection.Handler {
 
   @Override
   public void confirm(long id, boolean urgent) {
-    connection.send(new Confirm(id, urgent, feed.ring.head(), feed.host.epoch(), feed.logIndex(), feed.consoleLag(), feed.host.diskRoom()));
+    connection.send(
+        new Confirm(
+            id,
+            urgent,
+            feed.ring.head(),
+            feed.host.epoch(),
+            feed.logIndex(),
+            feed.consoleLag(),
+            feed.host.diskRoom()));
   }
 
   @Override

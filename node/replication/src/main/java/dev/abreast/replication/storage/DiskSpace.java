@@ -77,7 +77,8 @@ public final class DiskSpace {
     makeRoomFor(0);
     long free = freeBytesAt(folder);
     long ballastBytes = ballast.toFile().length();
-    var now = new DiskRoom(free - checkpointBytes - RESERVE_BYTES, free + ballastBytes - FOR_VOTES_BYTES);
+    var now =
+        new DiskRoom(free - checkpointBytes - RESERVE_BYTES, free + ballastBytes - FOR_VOTES_BYTES);
     if (now.forData() <= 0 && room.forData() > 0) {
       LOG.warn(
           "The disk of {} has {} MiB free, and needs {} MiB. While most voters are so short, only deletes are taken.",

@@ -1,13 +1,13 @@
 package dev.abreast.replication.feed;
 
-import dev.abreast.graph.decide.DiskRoom;
-import dev.abreast.graph.decide.ConsoleLag;
 import static dev.abreast.replication.feed.Timing.MILLISECOND;
 
 import dev.abreast.graph.Applied;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Head;
 import dev.abreast.graph.Stamp;
+import dev.abreast.graph.decide.ConsoleLag;
+import dev.abreast.graph.decide.DiskRoom;
 import dev.abreast.graph.decide.PlannedEntry;
 import dev.abreast.graph.decide.Sequencer;
 import dev.abreast.model.ErrorCode;
