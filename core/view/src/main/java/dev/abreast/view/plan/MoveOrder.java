@@ -372,9 +372,10 @@ final class MoveOrder {
         boolean isRuled =
             fromLeft
                 && match.conditions().stream().anyMatch(each -> StepRule.of(each, hop) != null);
-        double walked = paths(degree, 1, length.max());
+        double onward = onwardDegree(follow);
+        double walked = paths(degree, onward, 1, length.max());
         visits = Math.min(walked, mostPaths(follow, degree)) * (isRuled ? CONDITION_SHARE : 1);
-        share *= paths(degree, length.min(), length.max()) / Math.max(1, walked);
+        share *= paths(degree, onward, length.min(), length.max()) / Math.max(1, walked);
       }
       String label = far.label();
       if (length != null
@@ -390,16 +391,33 @@ final class MoveOrder {
 
     /** One hub says little about a scan that keeps most of its label. */
     private double degree(Move.Follow follow) {
+      return !startsFromScan(follow) || starts.soughtShares.containsKey(follow.near().variable())
+          ? statistics.atLeastAsMet(follow, usualDegree(follow))
+          : usualDegree(follow);
+    }
+
+    private double usualDegree(Move.Follow follow) {
       String label = follow.near().label();
       List<String> types = follow.hop().types();
-      int scan = moves.indexOf(new Move.Scan(follow.near()));
-      double guess =
-          scan < 0
-              ? statistics.degree(label, types, follow.directions())
-              : statistics.meanDegree(label, types, follow.directions());
-      return scan < 0 || starts.soughtShares.containsKey(follow.near().variable())
-          ? statistics.atLeastAsMet(follow, guess)
-          : guess;
+      return startsFromScan(follow)
+          ? statistics.meanDegree(label, types, follow.directions())
+          : statistics.degree(label, types, follow.directions());
+    }
+
+    /**
+     * That of a chain's later edges. A hub that the view has met counts only once. But a chain with
+     * no direction comes to hubs by their edges, even from a scan.
+     */
+    private double onwardDegree(Move.Follow follow) {
+      return follow.directions().size() > 1 && startsFromScan(follow)
+          ? Math.max(
+              usualDegree(follow),
+              statistics.degree(null, follow.hop().types(), follow.directions()))
+          : usualDegree(follow);
+    }
+
+    private boolean startsFromScan(Move.Follow follow) {
+      return moves.contains(new Move.Scan(follow.near()));
     }
 
     /** Down a tree there is one path to each vertex, and most of those have no children. */
@@ -415,9 +433,9 @@ final class MoveOrder {
           : Double.POSITIVE_INFINITY;
     }
 
-    private static double paths(double degree, int shortest, int longest) {
+    private static double paths(double first, double onward, int shortest, int longest) {
       return IntStream.rangeClosed(shortest, longest)
-          .mapToDouble(each -> Math.pow(degree, each))
+          .mapToDouble(each -> each == 0 ? 1 : first * Math.pow(onward, each - 1))
           .sum();
     }
 

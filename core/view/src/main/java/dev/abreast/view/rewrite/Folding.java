@@ -59,10 +59,35 @@ final class Folding {
         clauses.add(clause);
       }
     }
+    clauses = withLateConstants(clauses);
     List<SortKey> order = folding.order(block.order(), constants.keySet());
     return order.equals(block.order())
         ? Trees.with(block, clauses)
         : Trees.block(clauses, block.columns(), order);
+  }
+
+  /**
+   * Binds an argument after the UNWIND that follows it. A long list would else be kept for each
+   * element.
+   */
+  private static List<Clause> withLateConstants(List<Clause> clauses) {
+    for (int i = 0; i < clauses.size(); i++) {
+      for (Clause.Binding binding : Trees.bindings(clauses.subList(i, i + 1))) {
+        int end = i + 1;
+        while (binding.value() instanceof Expr.Parameter
+            && end < Trees.endOfRun(clauses, i)
+            && !Trees.reads(clauses.get(end)).contains(binding.variable())) {
+          end++;
+        }
+        if (clauses.subList(i, end).stream().anyMatch(Clause.Unwind.class::isInstance)) {
+          List<Clause> moved =
+              new ArrayList<>(Trees.withoutBindings(clauses.subList(0, end), List.of(binding)));
+          moved.add(new Clause.Let(clauses.get(end - 1).stage(), List.of(binding)));
+          return Trees.concat(moved, clauses.subList(end, clauses.size()));
+        }
+      }
+    }
+    return clauses;
   }
 
   private static boolean isConstant(Expr value) {
