@@ -1,11 +1,14 @@
 package dev.abreast.transfer;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.io.ByteArrayInputStream;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.NonWritableChannelException;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -16,14 +19,15 @@ import java.util.zip.CRC32C;
  */
 final class FileBytes {
   private static final int BLOCK_BYTES = 1 << 16;
+  private static final long UNKNOWN = -1;
 
   private final Path path;
 
-  /**
-   * For each block that has been read, the checksum of the file up to its end. The file's last
-   * block is short, or empty.
-   */
-  private final IntList sums = new IntArrayList();
+  /** The checksum of each block that has been read. The file's last block is short, or empty. */
+  private final Int2IntMap sums = new Int2IntOpenHashMap();
+
+  /** That of the whole file, once a reading has gone through all of it in order. */
+  private volatile long wholeSum = UNKNOWN;
 
   private final long size;
   private volatile long reached;
@@ -39,16 +43,12 @@ final class FileBytes {
 
   /** Stands for the bytes. It reads the file, unless that has been done. */
   String fingerprint() throws IOException {
-    if (sums.size() < blockCount()) {
+    if (wholeSum == UNKNOWN) {
       try (InputStream in = open()) {
         in.transferTo(OutputStream.nullOutputStream());
       }
     }
-    return size + ":" + Integer.toUnsignedLong(sums.getInt(sums.size() - 1));
-  }
-
-  private long blockCount() {
-    return size / BLOCK_BYTES + 1;
+    return size + ":" + wholeSum;
   }
 
   /** How far the latest reading has come, from 0 to 1. */
@@ -56,63 +56,111 @@ final class FileBytes {
     return (double) reached / Math.max(1, size);
   }
 
-  Reading open() throws IOException {
-    return new Reading(Files.newInputStream(path));
+  InputStream open() throws IOException {
+    return Channels.newInputStream(openChannel());
   }
 
-  /** One pass over the file. */
-  final class Reading extends InputStream {
-    private final InputStream file;
-    private final CRC32C sum = new CRC32C();
-    private final byte[] block = new byte[BLOCK_BYTES];
-    private ByteArrayInputStream compared = new ByteArrayInputStream(block, 0, 0);
-    private int blocks;
-    private long uncompared = size;
+  SeekableByteChannel openChannel() throws IOException {
+    return new Reading(Files.newByteChannel(path));
+  }
 
-    private Reading(InputStream file) {
+  /** The file no longer has the bytes that it had. */
+  static final class Changed extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Changed() {
+      super(
+          "the file has changed since the import began, and nothing of its new content is loaded. Run the command again once nothing writes to it");
+    }
+  }
+
+  private final class Reading implements SeekableByteChannel {
+    private final SeekableByteChannel file;
+    private final byte[] block = new byte[BLOCK_BYTES];
+
+    /** The checksum of the first {@link #summedBlocks}. */
+    private final CRC32C runningSum = new CRC32C();
+
+    private int summedBlocks;
+    private int heldBlock = -1;
+    private long position;
+
+    Reading(SeekableByteChannel file) {
       this.file = file;
     }
 
-    /** How many bytes it has yet to give. */
-    long remaining() {
-      return uncompared + compared.available();
-    }
-
     @Override
-    public int available() {
-      return Math.clamp(remaining(), 0, Integer.MAX_VALUE);
-    }
-
-    @Override
-    public int read() throws IOException {
-      fill();
-      return compared.read();
-    }
-
-    @Override
-    public int read(byte[] buffer, int offset, int length) throws IOException {
-      fill();
-      return compared.read(buffer, offset, length);
-    }
-
-    private void fill() throws IOException {
-      if (compared.available() > 0 || blocks == blockCount()) {
-        return;
+    public int read(ByteBuffer target) throws IOException {
+      int number = Math.toIntExact(Math.min(position, size) / BLOCK_BYTES);
+      if (number != heldBlock) {
+        load(number);
       }
-      int count = file.readNBytes(block, 0, BLOCK_BYTES);
+      if (position >= size) {
+        return -1;
+      }
+      int start = (int) (position % BLOCK_BYTES);
+      int count = Math.min(target.remaining(), lengthOf(number) - start);
+      target.put(block, start, count);
+      position += count;
+      reached = position;
+      return count;
+    }
+
+    private int lengthOf(int number) {
+      return (int) Math.min(BLOCK_BYTES, size - (long) number * BLOCK_BYTES);
+    }
+
+    private void load(int number) throws IOException {
+      heldBlock = -1;
+      int count =
+          Channels.newInputStream(file.position((long) number * BLOCK_BYTES))
+              .readNBytes(block, 0, BLOCK_BYTES);
+      var sum = new CRC32C();
       sum.update(block, 0, count);
-      if (blocks == sums.size()) {
-        sums.add((int) sum.getValue());
+      int found = (int) sum.getValue();
+      if (count != lengthOf(number) || found != sums.getOrDefault(number, found)) {
+        throw new Changed();
       }
-      if (count != Math.min(uncompared, BLOCK_BYTES)
-          || (int) sum.getValue() != sums.getInt(blocks)) {
-        throw new IOException(
-            "the file has changed since the import began, and nothing of its new content is loaded. Run the command again once nothing writes to it");
+      sums.putIfAbsent(number, found);
+      heldBlock = number;
+      if (number == summedBlocks) {
+        runningSum.update(block, 0, count);
+        summedBlocks++;
+        if (count < BLOCK_BYTES) {
+          wholeSum = runningSum.getValue();
+        }
       }
-      blocks++;
-      uncompared -= count;
-      reached = size - uncompared;
-      compared = new ByteArrayInputStream(block, 0, count);
+    }
+
+    @Override
+    public long position() {
+      return position;
+    }
+
+    @Override
+    public SeekableByteChannel position(long newPosition) {
+      position = newPosition;
+      return this;
+    }
+
+    @Override
+    public long size() {
+      return size;
+    }
+
+    @Override
+    public int write(ByteBuffer source) {
+      throw new NonWritableChannelException();
+    }
+
+    @Override
+    public SeekableByteChannel truncate(long newSize) {
+      throw new NonWritableChannelException();
+    }
+
+    @Override
+    public boolean isOpen() {
+      return file.isOpen();
     }
 
     @Override

@@ -20,6 +20,9 @@ public enum IdType {
   /** What a spreadsheet makes of an integer: 17.0, or 1.23E+11. */
   private static final Pattern MANGLED = Pattern.compile("-?\\d+[.,]0+|\\d([.,]\\d+)?E\\+\\d+");
 
+  /** An integer as pandas writes it in a column with gaps. A longer one may have been rounded. */
+  private static final Pattern WHOLE_FLOAT = Pattern.compile("^(-?\\d{1,15})\\.0+$");
+
   /** The type that a heading states. */
   static IdType of(Heading column) {
     String option = column.option("id-type").toLowerCase(Locale.ROOT);
@@ -32,7 +35,11 @@ public enum IdType {
       throw new IllegalArgumentException("an id is empty");
     }
     if (this == INTEGER || (this == AUTO && ValueType.isPlainInteger(text))) {
-      Object number = ValueType.LONG.parse(text);
+      Object number =
+          ValueType.LONG.parse(
+              this == INTEGER && text.indexOf('.') > 0
+                  ? WHOLE_FLOAT.matcher(text).replaceFirst("$1")
+                  : text);
       if (number == null) {
         throw new IllegalArgumentException("the id " + shown(text) + " is not a 64-bit integer");
       }
@@ -40,7 +47,7 @@ public enum IdType {
     }
     if (this == AUTO && text.charAt(0) <= '9' && MANGLED.matcher(text).matches()) {
       throw new IllegalArgumentException(
-          "the id %s looks like an integer that a spreadsheet has rewritten; save it as a plain integer, or pass --id-type string"
+          "the id %s looks like an integer that a spreadsheet has rewritten; pass --id-type integer to read 17.0 as 17, or --id-type string to keep the text"
               .formatted(shown(text)));
     }
     return checkLength(text, "id", Limits.ID_BYTES);

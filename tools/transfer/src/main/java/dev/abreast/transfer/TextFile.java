@@ -1,6 +1,5 @@
 package dev.abreast.transfer;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -9,28 +8,15 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.zip.CRC32C;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipException;
-import java.util.zip.ZipFile;
-import java.util.zip.ZipInputStream;
 
 /** A file of UTF-8 text, which is compressed if its name ends in {@code .gz} or {@code .zip}. */
 record TextFile(Path path, FileBytes bytes) {
-  private static final int BUFFER_BYTES = 1 << 16;
   static final char BYTE_ORDER_MARK = '\uFEFF';
   static final char REPLACEMENT = '\uFFFD';
   private static final int SHOWN_CHARS = 60;
-
-  /**
-   * Windows writes them in a code page of its own. They are only compared, so any bytes will do.
-   */
-  private static final Charset ENTRY_NAMES = ISO_8859_1;
 
   interface Reading {
     void read(BufferedReader text) throws IOException;
@@ -94,36 +80,7 @@ record TextFile(Path path, FileBytes bytes) {
   }
 
   private InputStream open() throws IOException {
-    String name = name().toLowerCase(Locale.ROOT);
-    if (name.endsWith(".zip")) {
-      return openOnlyEntry();
-    }
-    return name.endsWith(".gz") ? new WholeGzip(bytes.open(), BUFFER_BYTES) : bytes.open();
-  }
-
-  /** Passes over folders and hidden files, such as those that macOS adds. */
-  private InputStream openOnlyEntry() throws IOException {
-    List<String> names;
-    try (ZipFile archive = new ZipFile(path.toFile(), ENTRY_NAMES)) {
-      names =
-          archive.stream()
-              .map(ZipEntry::getName)
-              .filter(name -> name.matches("(.*/)?[^./][^/]*"))
-              .toList();
-    }
-    if (names.size() != 1) {
-      throw new IllegalArgumentException(
-          "%s holds %d files, not one: unpack it, and name them".formatted(path, names.size()));
-    }
-    // Unlike a ZipFile's streams, this one checks the entry's checksum.
-    var in = new ZipInputStream(bytes.open(), ENTRY_NAMES);
-    for (ZipEntry entry; (entry = in.getNextEntry()) != null; ) {
-      if (entry.getName().equals(names.getFirst())) {
-        return in;
-      }
-    }
-    in.close();
-    throw new ZipException("the archive is damaged");
+    return Compression.open(path, bytes);
   }
 
   private IOException explain(IOException problem) throws IOException {

@@ -376,6 +376,17 @@ class MisreadsTest extends WithFiles {
   }
 
   @Test
+  void aKeyThatPandasWroteAsAFloatIsAnIntegerUnlessItMayBeRounded() throws IOException {
+    addVertices("A", "id\n7.0\n-8.00");
+    assertRefused("line 2", "--id-type integer");
+    idType = IdType.INTEGER;
+    assertThat(loaded()).contains("['A',7]", "['A',-8]");
+    for (String inexact : List.of("7.5", "9007199254740992.0", "1e+16")) {
+      assertThatThrownBy(() -> IdType.INTEGER.parse(inexact)).hasMessageContaining("not a 64-bit");
+    }
+  }
+
+  @Test
   void theBatchesOfAWideFileFitInARequest() throws IOException {
     String names =
         IntStream.range(0, 150).mapToObj(i -> ",q" + i + "x".repeat(200)).collect(joining());
