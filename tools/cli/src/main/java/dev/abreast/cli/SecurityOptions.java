@@ -19,6 +19,13 @@ final class SecurityOptions {
       description = "The cluster's secret. Needed off loopback. With it, clients need tokens.")
   private @Nullable Path secretFile;
 
+  @Option(
+      names = "--also-accept-secret-file",
+      paramLabel = "FILE",
+      description =
+          "A second secret, whose nodes and tokens are accepted too while you change the secret.")
+  private @Nullable Path otherSecretFile;
+
   @ArgGroup(exclusive = false)
   private @Nullable TlsFiles tls;
 
@@ -92,7 +99,8 @@ final class SecurityOptions {
     @Option(
         names = "--role-claim",
         paramLabel = "NAME",
-        description = "The claim that holds their role (default: all are consoles).")
+        description =
+            "The claim that holds their role, such as roles or realm_access.roles (default: all are consoles).")
     private @Nullable String roleClaim;
   }
 
@@ -108,11 +116,15 @@ final class SecurityOptions {
       throw new IllegalArgumentException(
           "--audience and --jwks need --secret-file, without which no token is asked for");
     }
+    if (otherSecretFile != null && secretFile == null) {
+      throw new IllegalArgumentException("--also-accept-secret-file needs --secret-file");
+    }
     if (subjectConnections < 1) {
       throw new IllegalArgumentException("--subject-connections must be 1 or more");
     }
     return new NodeConfig.Security(
         secretFile == null ? null : Secret.read(secretFile),
+        otherSecretFile == null ? null : Secret.read(otherSecretFile),
         tls == null ? null : new NodeConfig.Tls(tls.certificateChain, tls.privateKey),
         allowsPlaintext,
         audience,

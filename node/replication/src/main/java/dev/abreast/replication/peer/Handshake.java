@@ -79,7 +79,9 @@ final class Handshake {
     }
     int idBytes = Math.max(0, message.length - MAC_BYTES);
     remoteClusterId = new String(message, message.length - idBytes, idBytes, UTF_8);
-    if (!MessageDigest.isEqual(message, proof(!dialling, remoteGreeting, remoteClusterId))) {
+    if (!security.accepts(
+        Arrays.copyOf(message, message.length - idBytes),
+        signed(!dialling, remoteGreeting, remoteClusterId))) {
       throw new GeneralSecurityException("it has a different cluster secret");
     }
     if (!dialling) {
@@ -112,15 +114,19 @@ final class Handshake {
   private byte[] proof(boolean ofDialler, byte[] remoteGreeting, String id)
       throws GeneralSecurityException {
     byte[] idBytes = id.getBytes(UTF_8);
-    byte[] mac =
-        security.sign(
-            (ofDialler ? "abreast peer dials" : "abreast peer takes").getBytes(UTF_8),
-            dialling ? greeting : remoteGreeting,
-            dialling ? remoteGreeting : greeting,
-            certificateHash,
-            idBytes);
+    byte[] mac = security.sign(signed(ofDialler, remoteGreeting, id));
     byte[] proof = Arrays.copyOf(mac, MAC_BYTES + idBytes.length);
     System.arraycopy(idBytes, 0, proof, MAC_BYTES, idBytes.length);
     return proof;
+  }
+
+  private byte[][] signed(boolean ofDialler, byte[] remoteGreeting, String id) {
+    return new byte[][] {
+      (ofDialler ? "abreast peer dials" : "abreast peer takes").getBytes(UTF_8),
+      dialling ? greeting : remoteGreeting,
+      dialling ? remoteGreeting : greeting,
+      certificateHash,
+      id.getBytes(UTF_8)
+    };
   }
 }

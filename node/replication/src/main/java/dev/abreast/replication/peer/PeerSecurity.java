@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 public final class PeerSecurity {
   private static final String MAC = "HmacSHA256";
 
-  private final SecretKeySpec key;
+  /** It proves itself with the first, and accepts a proof by any. */
+  private final List<SecretKeySpec> keys;
+
   private volatile @Nullable Tls tls;
 
   private record Tls(SslContext accepting, SslContext dialling) {}
 
-  private PeerSecurity(SecretKeySpec key, @Nullable Tls tls) {
-    this.key = key;
+  private PeerSecurity(List<SecretKeySpec> keys, @Nullable Tls tls) {
+    this.keys = keys;
     this.tls = tls;
   }
 
@@ -32,7 +37,13 @@ public final class PeerSecurity {
 
   /** Links are authenticated with this secret, and not encrypted. */
   public static PeerSecurity withSecret(byte[] secret) {
-    return new PeerSecurity(new SecretKeySpec(secret, MAC), null);
+    return new PeerSecurity(List.of(new SecretKeySpec(secret, MAC)), null);
+  }
+
+  /** The same, but it also accepts a peer that proves another secret. */
+  public PeerSecurity alsoAccepting(byte[] secret) {
+    return new PeerSecurity(
+        Stream.concat(keys.stream(), Stream.of(new SecretKeySpec(secret, MAC))).toList(), tls);
   }
 
   /**
@@ -48,7 +59,7 @@ public final class PeerSecurity {
     SslContext accepting =
         TlsFiles.forServer(certificateChain, privateKey).protocols("TLSv1.3").build();
     SslContext dialling = TlsFiles.forTrustingClient().protocols("TLSv1.3").build();
-    return new PeerSecurity(key, new Tls(accepting, dialling));
+    return new PeerSecurity(keys, new Tls(accepting, dialling));
   }
 
   /** Has new links use the pair that these files now hold. It throws as {@link #withTls} does. */
@@ -63,6 +74,19 @@ public final class PeerSecurity {
   }
 
   byte[] sign(byte[]... parts) throws GeneralSecurityException {
+    return signWith(keys.getFirst(), parts);
+  }
+
+  boolean accepts(byte[] signature, byte[]... parts) throws GeneralSecurityException {
+    boolean isRight = false;
+    for (SecretKeySpec key : keys) {
+      isRight |= MessageDigest.isEqual(signature, signWith(key, parts));
+    }
+    return isRight;
+  }
+
+  private static byte[] signWith(SecretKeySpec key, byte[]... parts)
+      throws GeneralSecurityException {
     Mac mac = Mac.getInstance(MAC);
     mac.init(key);
     for (byte[] part : parts) {

@@ -134,6 +134,26 @@ class PeerNetworkTest {
   }
 
   @Test
+  void eachStepOfAChangeOfSecretLinksWithTheNext() throws Exception {
+    byte[] old = "first".getBytes(UTF_8);
+    byte[] fresh = "second".getBytes(UTF_8);
+    List<PeerSecurity> steps =
+        List.of(
+            SECRET,
+            SECRET.alsoAccepting(fresh),
+            PeerSecurity.withSecret(fresh).alsoAccepting(old),
+            PeerSecurity.withSecret(fresh));
+    for (int i = 1; i < steps.size(); i++) {
+      dial(steps.get(i - 1), "a", echo(steps.get(i), "a")).send(new byte[] {1});
+      assertThat(events.take()).isEqualTo(new byte[] {1});
+      dial(steps.get(i), "a", echo(steps.get(i - 1), "a")).send(new byte[] {2});
+      assertThat(events.take()).isEqualTo(new byte[] {2});
+    }
+    dial(SECRET, "a", echo(steps.getLast(), "a")).send(new byte[] {3});
+    assertThat(events.take()).asString().contains("cluster secret");
+  }
+
+  @Test
   void anotherClusterIsRefused() throws Exception {
     dial(SECRET, "b", echo(SECRET, "a")).send(new byte[] {1});
     assertThat(events.take()).asString().contains("cluster a", "cluster b");

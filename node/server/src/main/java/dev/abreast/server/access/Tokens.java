@@ -33,6 +33,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
@@ -55,14 +56,16 @@ public final class Tokens {
   /** A backend's clock may be ahead of the node's. There is no leeway on {@code exp}. */
   private static final int NOT_BEFORE_LEEWAY_SECONDS = 60;
 
-  private final Map<Role, String> signingKeys = new EnumMap<>(Role.class);
+  /** For each role, the key that it signs with, and then any other that it accepts. */
+  private final Map<Role, List<String>> signingKeys = new EnumMap<>(Role.class);
+
   private final @Nullable Provider provider;
   private final InstantSource clock;
   private final DefaultJWTProcessor<SecurityContext> own = new DefaultJWTProcessor<>();
   private final DefaultJWTProcessor<SecurityContext> foreign = new DefaultJWTProcessor<>();
 
   public Tokens(Secret secret, InstantSource clock) {
-    this(secret, null, null, clock);
+    this(secret, null, null, null, clock);
   }
 
   /**
@@ -70,10 +73,17 @@ public final class Tokens {
    * cluster's own tokens may leave that claim out.
    */
   public Tokens(
-      Secret secret, @Nullable String audience, @Nullable Provider provider, InstantSource clock) {
+      Secret secret,
+      @Nullable Secret otherSecret,
+      @Nullable String audience,
+      @Nullable Provider provider,
+      InstantSource clock) {
     for (Role role : Role.values()) {
       signingKeys.put(
-          role, HexFormat.of().formatHex(secret.derive("abreast token 1 " + role.claim())));
+          role,
+          Stream.concat(Stream.of(secret), Stream.ofNullable(otherSecret))
+              .map(each -> HexFormat.of().formatHex(each.derive("abreast token 1 " + role.claim())))
+              .toList());
     }
     this.provider = provider;
     this.clock = clock;
@@ -99,7 +109,7 @@ public final class Tokens {
 
   /** The key for one role. Its text, as it stands, is the HS256 secret. */
   public String signingKey(Role role) {
-    return requireNonNull(signingKeys.get(role));
+    return requireNonNull(signingKeys.get(role)).getFirst();
   }
 
   /** A token that has {@code others} besides the three claims that each needs. */
@@ -134,7 +144,8 @@ public final class Tokens {
         provider.requireKeys();
         JWTClaimsSet claims = foreign.process(signed, null);
         String roleClaim = provider.options.roleClaim();
-        Role role = roleClaim == null ? Role.CONSOLE : highestRole(claims.getClaim(roleClaim));
+        Role role =
+            roleClaim == null ? Role.CONSOLE : highestRole(claimAt(roleClaim, claims.getClaims()));
         return grant(role, provider.options.issuer() + " " + claims.getSubject(), signed);
       }
       JWTClaimsSet claims = own.process(signed, null);
@@ -199,8 +210,26 @@ public final class Tokens {
   private List<? extends Key> keysFor(JWSHeader header, JWTClaimsSet claimed) {
     Role role = Role.of(claimed.getClaim("role"));
     return role != null && JWSAlgorithm.HS256.equals(header.getAlgorithm())
-        ? List.of(new SecretKeySpec(signingKey(role).getBytes(US_ASCII), "HmacSHA256"))
+        ? requireNonNull(signingKeys.get(role)).stream()
+            .map(key -> new SecretKeySpec(key.getBytes(US_ASCII), "HmacSHA256"))
+            .toList()
         : List.of();
+  }
+
+  /**
+   * The claim with this name, or else the one at this path of names with dots between. A name may
+   * have dots of its own, as a URL does, so the longest that is there counts.
+   */
+  private static @Nullable Object claimAt(String path, Map<?, ?> claims) {
+    int end = path.length();
+    while (end > 0 && !claims.containsKey(path.substring(0, end))) {
+      end = path.lastIndexOf('.', end - 1);
+    }
+    Object claim = end > 0 ? claims.get(path.substring(0, end)) : null;
+    if (end == path.length()) {
+      return claim;
+    }
+    return claim instanceof Map<?, ?> inner ? claimAt(path.substring(end + 1), inner) : null;
   }
 
   /** Providers give one role or a list, and most of those mean nothing here. */

@@ -184,11 +184,37 @@ class ProviderTest {
     Files.writeString(file, new JWKSet(List.of(keys)).toString());
   }
 
+  @Test
+  void aRoleMayComeFromANestedClaim() throws Exception {
+    RSAKey key = new RSAKeyGenerator(2048).keyID("nested").generate();
+    Path file = Files.writeString(folder.resolve("nested.json"), new JWKSet(key).toString());
+    String token =
+        token(
+            key,
+            "JWT",
+            Map.of(
+                "realm",
+                Map.of("roles", List.of("other", "admin")),
+                "apps",
+                Map.of("my.app", Map.of("roles", "admin")),
+                "https://a.example/roles",
+                "admin"));
+    for (String path : List.of("realm.roles", "apps.my.app.roles", "https://a.example/roles")) {
+      trust(file.toString(), path);
+      assertThat(tokens.verify(token).role()).as(path).isEqualTo(Role.ADMIN);
+    }
+    for (String path :
+        List.of("realm", "roles", "realm.", ".roles", "realm.roles.admin", "sub.roles")) {
+      trust(file.toString(), path);
+      assertThat(tokens.verify(token).role()).as(path).isEqualTo(Role.CONSOLE);
+    }
+  }
+
   private void trust(String keys, String roleClaim) throws Exception {
     provider = new Provider(new Provider.Options(keys, ISSUER, roleClaim), () -> now);
     Secret secret =
         Secret.read(Files.writeString(folder.resolve("secret"), "one secret of enough length"));
-    tokens = new Tokens(secret, "abreast", provider, () -> now);
+    tokens = new Tokens(secret, null, "abreast", provider, () -> now);
   }
 
   private static JWTClaimsSet claims(Map<String, Object> others) throws Exception {

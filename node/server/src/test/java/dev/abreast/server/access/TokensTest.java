@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +32,22 @@ class TokensTest {
   @BeforeEach
   void makeTokens() throws Exception {
     tokens = tokensFor("one secret of enough length");
+  }
+
+  @Test
+  void aSecondSecretsTokensAreAcceptedButNotMade() {
+    Secret first = Secret.random();
+    Secret second = Secret.random();
+    var both = new Tokens(first, second, null, null, () -> now);
+    Function<Secret, String> mint =
+        secret ->
+            new Tokens(secret, () -> now).mint(Role.ADMIN, "ann", Duration.ofHours(1), Map.of());
+    assertThat(both.verify(mint.apply(first)).role()).isEqualTo(Role.ADMIN);
+    assertThat(both.verify(mint.apply(second)).role()).isEqualTo(Role.ADMIN);
+    assertThatThrownBy(() -> both.verify(mint.apply(Secret.random())))
+        .hasMessageContaining("not valid");
+    assertThat(both.mint(Role.ADMIN, "ann", Duration.ofHours(1), Map.of()))
+        .isEqualTo(mint.apply(first));
   }
 
   @Test
@@ -80,7 +97,7 @@ class TokensTest {
     String other = tokens.mint(Role.READ, "ann", Duration.ofDays(1), Map.of("aud", "staging"));
     assertThat(tokens.verify(other).role()).isEqualTo(Role.READ);
 
-    tokens = new Tokens(Secret.read(folder.resolve("secret")), "live", null, () -> now);
+    tokens = new Tokens(Secret.read(folder.resolve("secret")), null, "live", null, () -> now);
     assertRefused(other);
     for (var claims : List.<Map<String, Object>>of(Map.of("aud", "live"), Map.of())) {
       String token = tokens.mint(Role.READ, "ann", Duration.ofDays(1), claims);
