@@ -5,8 +5,8 @@ logs=target/test-logs
 declare -A cores_of=() pool_of=() command_of=() cores_held=() name_of=() began=()
 all_jobs=()
 failed_jobs=()
-# How JUnit, Vitest, the audit and the scripts of the known issues begin to tell of a failure.
-failure='<<< (FAILURE|ERROR)!|^ ?(FAIL|BREACH|BLIND|unseen|UNEXPECTED:) '
+# How JUnit, Vitest, pytest, the audit and the scripts of the known issues begin to tell of a failure.
+failure='<<< (FAILURE|ERROR)!|^ ?(FAIL|FAILED|BREACH|BLIND|unseen|UNEXPECTED:) '
 
 # The cores that this process may use, but no more than one for each 2 GiB of memory.
 free_cores=()

@@ -19,6 +19,7 @@ export { Client };
 /** @typedef {import("./types.js").PageOptions} PageOptions */
 /** @typedef {import("./types.js").PagesState} PagesState */
 /** @typedef {import("./types.js").Property} Property */
+/** @typedef {import("./types.js").ResultPage} ResultPage */
 /** @typedef {import("./types.js").Revision} Revision */
 /** @typedef {import("./types.js").Row} Row */
 /** @typedef {import("./types.js").Value} Value */

@@ -18,6 +18,11 @@
         <include>deploy/**</include>
       </includes>
     </fileSet>
+    <!-- The other clients, if scripts/pack-client has made them. -->
+    <fileSet>
+      <directory>../../target/clients</directory>
+      <outputDirectory>client</outputDirectory>
+    </fileSet>
   </fileSets>
   <dependencySets>
     <dependencySet>

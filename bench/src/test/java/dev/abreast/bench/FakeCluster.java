@@ -192,7 +192,7 @@ final class FakeCluster implements AutoCloseable {
                     strikes(Fault.OVERLOADED_ONCE)
                         ? new Failure(ErrorCode.OVERLOADED, "busy")
                         : outcomes.computeIfAbsent(commit.retryKey(), _ -> apply(commit))));
-        case Request.Query(long id, var members, Freshness.Exactly(long at), _, _, _) ->
+        case Request.Query(long id, var members, Freshness.Exactly(long at), _, _, _, _) ->
             send(new Response.Result(id, at, at, results(members, at)));
         case Request.Subscribe subscribe -> subscribe(subscribe);
         case Request.Sync sync when strikes(Fault.SHED_BEFORE_SYNC) -> {

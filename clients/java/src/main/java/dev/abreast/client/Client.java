@@ -7,6 +7,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Freshness;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
+import dev.abreast.model.Rows;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +114,46 @@ public final class Client implements AutoCloseable {
 
   private CompletableFuture<GroupState> query(
       Map<String, Member> members, Freshness freshness, @Nullable String ofCluster) {
+    var answer = read(members, freshness, ofCluster, null);
+    Map<String, Member> asked = Parameters.detach(members);
+    return answer.thenApply(read -> stateOf(read, asked));
+  }
+
+  /** Reads the first page of a result of any length, with at most {@code size} rows in each. */
+  public CompletableFuture<ResultPage> queryPages(Member member, int size) {
+    return queryPages(member, size, new Freshness.Latest());
+  }
+
+  /** The same, at a revision of the caller's choice. */
+  public CompletableFuture<ResultPage> queryPages(Member member, int size, Freshness freshness) {
+    Map<String, Member> asked = Parameters.detach(Map.of(ResultPage.MEMBER, member));
+    return readPage(asked, freshness, null, new Request.Page(0, size));
+  }
+
+  private CompletableFuture<ResultPage> readPage(
+      Map<String, Member> asked, Freshness freshness, @Nullable String cluster, Request.Page page) {
+    return read(asked, freshness, cluster, page)
+        .thenApply(read -> {
+          GroupState state = stateOf(read, asked);
+          Rows rows = state.result(ResultPage.MEMBER);
+          var rest = new Request.Page(page.from() + rows.rows().size(), page.rows());
+          var at = new Freshness.Exactly(read.revision());
+          Supplier<CompletableFuture<ResultPage>> next =
+              () -> readPage(asked, at, session.link.cluster(), rest);
+          return new ResultPage(
+              state, rows, read.total(), rest.from() < read.total() ? next : null);
+        });
+  }
+
+  private static GroupState stateOf(Response.Result read, Map<String, Member> asked) {
+    return new GroupState(read.revision(), read.timeMillis(), read.members(), null, asked);
+  }
+
+  private CompletableFuture<Response.Result> read(
+      Map<String, Member> members,
+      Freshness freshness,
+      @Nullable String ofCluster,
+      Request.@Nullable Page page) {
     Freshness wanted =
         freshness instanceof Freshness.AtLeast least
             ? new Freshness.AtLeast(Math.max(least.revision(), session.writtenRevision()))
@@ -119,12 +161,10 @@ public final class Client implements AutoCloseable {
     // A revision that the caller brings may be of another cluster than the one first reached.
     boolean isOwn = freshness.equals(new Freshness.AtLeast(0)) && !wanted.equals(freshness);
     String cluster = ofCluster != null ? ofCluster : isOwn ? session.link.cluster() : namedCluster;
-    var request =
-        new Request.Query(session.newId(), members, wanted, Freshness.DEFAULT_WAIT_MILLIS, cluster);
-    Map<String, Member> asked = Parameters.detach(members);
-    return call(request, Response.Result.class)
-        .thenApply(read ->
-            new GroupState(read.revision(), read.timeMillis(), read.members(), null, asked));
+    long waitMillis = Freshness.DEFAULT_WAIT_MILLIS;
+    return call(
+        new Request.Query(session.newId(), members, wanted, waitMillis, cluster, null, page),
+        Response.Result.class);
   }
 
   /** The plan of each member. */

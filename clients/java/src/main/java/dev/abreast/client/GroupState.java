@@ -58,7 +58,7 @@ public record GroupState(
     return result.rows().stream().map(mapper::map).toList();
   }
 
-  private Rows result(String member) {
+  Rows result(String member) {
     MemberResult result = members.get(member);
     if (result instanceof Rows rows) {
       return rows;

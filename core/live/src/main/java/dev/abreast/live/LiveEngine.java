@@ -79,6 +79,7 @@ public final class LiveEngine {
     context.areCoresCrowded = effort.isCrowded() && context.host.workerThreads() > 1;
     coordinator.onRevision();
     coordinator.tick();
+    reads.tick();
     lanes.forEach(Lane::tick);
   }
 

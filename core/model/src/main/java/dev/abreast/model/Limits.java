@@ -39,6 +39,9 @@ public final class Limits {
   public static final int MEMBERS_IN_GROUP = 1000;
   public static final int ROWS_IN_MEMBER = 100_000;
 
+  /** The same for a result that is read in pages. */
+  public static final int ROWS_IN_PAGES = 1_000_000_000;
+
   /** The UTF-8 length of a label, an edge type, a property name or a writer. */
   public static final int NAME_BYTES = 256;
 

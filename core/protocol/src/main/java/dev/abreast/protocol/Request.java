@@ -46,6 +46,8 @@ public sealed interface Request {
    *
    * @param cluster the one whose revision {@code freshness} names, if the client says so
    * @param as the claims of a console, if a reader wants what that would get
+   * @param page the part that is wanted of the only member's result, which may then be of any
+   *     length
    */
   record Query(
       long id,
@@ -53,8 +55,19 @@ public sealed interface Request {
       Freshness freshness,
       long waitMillis,
       @Nullable String cluster,
-      @Nullable Map<String, @Nullable Object> as)
+      @Nullable Map<String, @Nullable Object> as,
+      @Nullable Page page)
       implements Request {
+    public Query(
+        long id,
+        Map<String, Member> members,
+        Freshness freshness,
+        long waitMillis,
+        @Nullable String cluster,
+        @Nullable Map<String, @Nullable Object> as) {
+      this(id, members, freshness, waitMillis, cluster, as, null);
+    }
+
     public Query(
         long id,
         Map<String, Member> members,
@@ -68,6 +81,9 @@ public sealed interface Request {
       this(id, members, freshness, waitMillis, null);
     }
   }
+
+  /** At most {@code rows} rows of a result, from the one at position {@code from}. */
+  record Page(long from, int rows) {}
 
   /**
    * Starts or resumes a group.

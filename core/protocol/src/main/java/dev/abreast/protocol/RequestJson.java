@@ -213,6 +213,9 @@ public final class RequestJson {
       writeWait(out, query.waitMillis());
       members(out, "members", query.members());
       writeClaims(out, query.as());
+      if (query.page() != null) {
+        PageJson.write(out, query.page());
+      }
     } else if (request instanceof Request.Subscribe subscribe) {
       JsonOutput.optional(out, "min", subscribe.min());
       JsonOutput.optional(out, "after", subscribe.after());

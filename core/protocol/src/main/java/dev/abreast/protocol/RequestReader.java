@@ -44,7 +44,7 @@ final class RequestReader {
                   "stage",
                   "jobs",
                   "for"),
-          "query", List.of("members", "min", "at", "wait_ms", "as"),
+          "query", List.of("members", "min", "at", "wait_ms", "as", "page"),
           "subscribe",
               List.of("members", "min", "after", "mark", "fingerprint", "wait_ms", "every_ms"),
           "sync", List.of("min"),
@@ -87,6 +87,7 @@ final class RequestReader {
   private long deadlineMillis = Commit.NO_DEADLINE;
   private Map<String, Member> members = Map.of();
   private @Nullable Map<String, @Nullable Object> as;
+  private Request.@Nullable Page page;
   private List<String> drop = List.of();
   private List<Member> skipped = List.of();
   private long min = Protocol.NONE;
@@ -181,6 +182,7 @@ final class RequestReader {
       case "first" -> isFirst = in.bool();
       case "members", "set" -> members = members(in);
       case "as" -> as = MemberJson.parameters(in);
+      case "page" -> page = PageJson.read(in);
       case "drop" -> drop = in.list(JsonInput::name);
       case "skipped" -> {
         skipped = in.list(RequestReader::member);
@@ -219,7 +221,13 @@ final class RequestReader {
           new Request.Commit(id, commit(), isFirst ? Request.Attempt.FIRST : Request.Attempt.ANY);
       case "query" -> {
         require("members");
-        yield new Request.Query(id, members, freshness(), waitMillis, cluster, as);
+        if (page != null && members.size() != 1) {
+          throw bad("\"page\" goes with exactly one member");
+        }
+        if (page != null && page.from() > 0) {
+          require("at");
+        }
+        yield new Request.Query(id, members, freshness(), waitMillis, cluster, as, page);
       }
       case "subscribe" -> {
         require("members");

@@ -22,6 +22,11 @@ public interface Result {
   /** A copy of the rows, in order. */
   List<List<@Nullable Object>> rows();
 
+  /** A copy of those from one position up to another. */
+  default List<List<@Nullable Object>> rows(int from, int to) {
+    return rows().subList(from, to);
+  }
+
   /**
    * What turns {@code older} into this. It costs in proportion to the change if one view made both,
    * and to their size otherwise.

@@ -77,6 +77,11 @@ final class SortedResult extends Output implements Result {
   }
 
   @Override
+  public List<List<@Nullable Object>> rows(int from, int to) {
+    return rowsOf(tree().slice(from, to));
+  }
+
+  @Override
   public Diff diffFrom(Result older) {
     if (!(older instanceof SortedResult old)) {
       return Diff.between(older.rows(), rows());

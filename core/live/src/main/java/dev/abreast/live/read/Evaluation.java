@@ -4,11 +4,13 @@ import dev.abreast.graph.Snapshot;
 import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.SlowLane;
 import dev.abreast.live.context.Context;
+import dev.abreast.live.terms.Panel;
 import dev.abreast.live.terms.Refusals;
 import dev.abreast.live.terms.Roster;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.view.Planner;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
 import dev.abreast.view.terms.PlanningWork;
@@ -30,6 +32,7 @@ public final class Evaluation {
   private final Call call;
   private final Consumer<@Nullable Result[]> done;
   private final @Nullable Result[] results;
+  private @Nullable Planner uncapped;
   private int slot;
   private @Nullable View view;
   private long chargedBytes;
@@ -57,6 +60,12 @@ public final class Evaluation {
     this.call = call;
     this.done = done;
     results = new Result[roster.size()];
+  }
+
+  /** Has a planner with a higher limit on rows evaluate the members, with all the work allowed. */
+  Evaluation by(Planner planner) {
+    uncapped = planner;
+    return this;
   }
 
   /** Does the first slice on this thread, which must be the slow lane's. */
@@ -102,9 +111,7 @@ public final class Evaluation {
   private long proceedWithMember(long budget) {
     View running = view;
     if (running == null) {
-      running =
-          PlanningWork.unless(
-              call::hasEnded, () -> context.planner.read(roster.panel(slot).key(), snapshot));
+      running = PlanningWork.unless(call::hasEnded, () -> open(roster.panel(slot)));
       running.begin(null, snapshot, snapshot.timeMillis(), Map.of());
       view = running;
     }
@@ -121,6 +128,15 @@ public final class Evaluation {
       view = null;
     }
     return ended ? running.work() - workBefore : budget;
+  }
+
+  private View open(Panel panel) {
+    if (uncapped == null) {
+      return context.planner.read(panel.key(), snapshot);
+    }
+    View opened = uncapped.read(uncapped.key(panel.member()), snapshot);
+    opened.allowAnyGrowth();
+    return opened;
   }
 
   /** Counts the memory of a finished member's rows, which stay until the last member is done. */

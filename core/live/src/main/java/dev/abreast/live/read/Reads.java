@@ -26,6 +26,7 @@ import dev.abreast.model.MemberResult;
 import dev.abreast.protocol.JobListing;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
+import dev.abreast.view.Planner;
 import dev.abreast.view.Result;
 import dev.abreast.view.eval.Sizes;
 import java.util.ArrayList;
@@ -61,6 +62,8 @@ public final class Reads {
   private final Context context;
   private final Waits waits;
   private final IndexBuilder indexes;
+  private final HeldResults held;
+  private final Planner pagePlanner;
   private final Turns<Account> turns = new Turns<>(MOST_RUNNING);
 
   /** For the first slice of parsing and planning, which the slow lane takes for a brief task. */
@@ -70,6 +73,8 @@ public final class Reads {
     this.context = context;
     this.waits = waits;
     this.indexes = indexes;
+    held = new HeldResults(context);
+    pagePlanner = context.planner.withRowLimit(Limits.ROWS_IN_PAGES);
     firstSlices = new Turns<>(2 * context.host.slowLaneThreads());
   }
 
@@ -88,7 +93,18 @@ public final class Reads {
       Consumer<Response> answer) {
     Turns<Account>.Turn turn = turns.newTurn(client);
     Call call = start(query.id(), query.members(), query.freshness(), client, turn, answer);
+    HeldResults.Held known = held.find(query, caller.get());
+    if (known != null) {
+      Runnable serve =
+          () -> {
+            refuseIfForbidden(query, caller.get());
+            answer(call, held.nextPage(query, caller.get(), known), answer);
+          };
+      call.step(() -> runInTurn(gate, turn, () -> call.step(serve)));
+      return call;
+    }
     if (query.members().size() == 1
+        && query.page() == null
         && !(query.freshness() instanceof Freshness.Exactly)
         && !caller.get().actingAs(query.as()).isConfined()) {
       var only = query.members().entrySet().iterator().next();
@@ -134,6 +150,17 @@ public final class Reads {
           client, call, () -> resolveOrCatchUp(query.members(), asker, client, call, prepare));
     }
     return call;
+  }
+
+  /** Drops what is held for readers of pages who have gone. */
+  public void tick() {
+    held.tick();
+  }
+
+  private static void answer(Call call, Response response, Consumer<Response> answer) {
+    if (call.end()) {
+      answer.accept(response);
+    }
   }
 
   private void listJobs(
@@ -400,6 +427,17 @@ public final class Reads {
     };
   }
 
+  private static void refuseIfForbidden(Request.Query query, Caller sender) {
+    sender.refuseActingAs(query.as());
+    if (sender.isConfined() && query.page() != null) {
+      throw new AbreastException(ErrorCode.FORBIDDEN, "page: a console cannot read in pages");
+    }
+    if (sender.isConfined() && query.freshness() instanceof Freshness.Exactly) {
+      throw new AbreastException(
+          ErrorCode.FORBIDDEN, "at: a console cannot read at a past revision");
+    }
+  }
+
   private void evaluate(
       Request.Query query,
       Roster planned,
@@ -407,12 +445,8 @@ public final class Reads {
       Account client,
       Call call,
       Consumer<Response> answer) {
-    sender.refuseActingAs(query.as());
+    refuseIfForbidden(query, sender);
     Caller caller = sender.actingAs(query.as());
-    if (sender.isConfined() && query.freshness() instanceof Freshness.Exactly) {
-      throw new AbreastException(
-          ErrorCode.FORBIDDEN, "at: a console cannot read at a past revision");
-    }
     if (context.isCutOff() && query.cluster() == null && namesRevision(query.freshness())) {
       throw new AbreastException(
           ErrorCode.UNAVAILABLE,
@@ -435,6 +469,21 @@ public final class Reads {
         planned.isCurrent(caller, definitions)
             ? planned
             : context.resolver.resolve(query.members(), caller, definitions);
+    if (query.page() != null) {
+      held.requireRoom();
+      Consumer<@Nullable Result[]> hold =
+          results -> {
+            Result whole = Objects.requireNonNull(results[0]);
+            var fresh =
+                new HeldResults.Held(
+                    roster, definitions, snapshot.revision(), snapshot.timeMillis(), whole);
+            answer(call, held.firstPage(query, caller, fresh), answer);
+          };
+      new Evaluation(context, client, roster, snapshot, _ -> true, call, hold)
+          .by(pagePlanner)
+          .start();
+      return;
+    }
     Consumer<@Nullable Result[]> done =
         results -> {
           var members = new LinkedHashMap<String, MemberResult>();

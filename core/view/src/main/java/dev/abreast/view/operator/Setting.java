@@ -19,4 +19,8 @@ public record Setting(
   public Setting with(Dither source) {
     return new Setting(limits, tuning, hubs, surges, scratch, source);
   }
+
+  public Setting with(ViewLimits other) {
+    return new Setting(other, tuning, hubs, surges, scratch, dither);
+  }
 }

@@ -1,0 +1,193 @@
+"""A commit, which applies at most once."""
+
+import math
+
+from . import _clock as clock
+from ._call import Call
+from ._doubts import Doubt, Key, Occasion
+from ._errors import AbreastError, Message
+from ._session import Operation, Session
+from ._values import dump, request
+from ._writer import Turn, Writer
+
+# These come from the log, which looks up `writer` and `seq` first, so they settle every attempt.
+# `seq_reused` doesn't: the same commit gets it if its claims have changed since the first attempt.
+_SETTLING = {"guard_failed", "missing_vertex", "bad_value", "expired"}
+# Without a revision, a node had no room to read the commit, or the log none to remember its writer.
+_SETTLING_AT_A_REVISION = {"too_large", "graph_full"}
+# The log gives these only for a key under which nothing more can apply.
+_KEY_USED = {"expired", "seq_reused", "outcome_forgotten"}
+
+_OTHER_SCOPE = "the client's subject or role has changed since"
+_TOO_OLD = "it is so old that the cluster may have forgotten its writer"
+
+
+class CommitCall(Call):
+    """Each attempt names the cluster of the first, and expires before that can forget the writer.
+
+    A call that repeats a commit in doubt may be unable to learn its outcome. It then uses up the
+    key before it says so, and no attempt that is still on its way can apply afterwards.
+    """
+
+    def __init__(self, session: Session, writer: Writer, commit: Message) -> None:
+        deadline = commit.pop("deadline", None)
+        if deadline is not None and not (isinstance(deadline, int) and 0 <= deadline < 1 << 63):
+            raise AbreastError("bad_request", '"deadline" must be whole Unix milliseconds')
+        self._given_deadline: float = math.inf if deadline is None else deadline
+        self._cluster: str | None = commit.pop("cluster", None)
+        has_own_key = "writer" in commit
+        if not has_own_key:
+            if "seq" in commit:
+                raise AbreastError("bad_request", '"seq" needs a "writer"')
+            commit.update(writer=writer.name, seq=writer.next_seq())
+        super().__init__(session, "commit", commit)
+        self._key: Key = commit["writer"], commit.get("seq")
+        self._doubts = writer.doubts
+        self._doubt = self._doubts.join(self._key) if has_own_key else Doubt()
+        self._turn = None if has_own_key else Turn(writer, commit["seq"], self)
+        # Whether one of this call's own attempts may have applied.
+        self._left_doubt = False
+        # Whether `expired` could come from a cluster that has forgotten an earlier attempt.
+        self._may_expire_unseen = False
+        self._was_withheld = False
+        # While the key is being used up: why the commit's outcome can't be learned.
+        self._forgotten_because: str | None = None
+
+    @property
+    def next(self) -> Operation | None:
+        return self._turn.after.operation if self._turn and self._turn.after else None
+
+    def attempt(self) -> tuple[int, str] | None:
+        link, doubt, turn = self.session.link, self._doubt, self._turn
+        # A writer that the client has drawn is the same in every scope.
+        scope = None if turn else link.writers
+        revision_time = self.session.revision_time
+        now = Occasion(clock.now(), clock.unix(), link.cluster_time, revision_time, scope)
+        if doubt.has_changed_scope(now):
+            self._withhold(_OTHER_SCOPE)
+        elif not self._forgotten_because and doubt.is_old(now):
+            self._withhold(_TOO_OLD)
+        if self._was_withheld or (turn and not turn.take()):
+            return None
+        fields: Message = {"cluster": self._cluster or link.cluster}
+        if self._forgotten_because:
+            # The log remembers that this has expired, and it takes no revision.
+            fields.update(writer=self._key[0], seq=self._key[1], deadline=0, do=[])
+            text = request(op="commit", id=self.id, **fields)
+        else:
+            # A recovered cluster's id starts with the last part of the id of the one it replaces.
+            if not turn and self._cluster and link.cluster:
+                doubt.may_have_applied |= link.cluster.startswith(
+                    f"{self._cluster.rpartition('-')[2]}-"
+                )
+            fields.update(self._deadline_fields(now))
+            if turn:
+                fields["follows"] = turn.before.seq if turn.before else 0
+            text = f"{dump(fields)[:-1]},{self.text[1:]}"
+        doubt.attempt_began(now)
+        return self.sending(text)
+
+    def _deadline_fields(self, now: Occasion) -> Message:
+        is_first = not self._doubt.may_apply
+        can_correct = is_first and "first" in self.session.link.hello.get("features", ())
+        # A node of 0.9.3 can't put a wrong deadline right, so there it takes a revision's time too.
+        is_time_known = can_correct or not is_first or now.revision_time > 0
+        own = self._doubt.deadline(now) if is_time_known else math.inf
+        given = self._given_deadline
+        self._may_expire_unseen |= own < given or self._doubt.is_overdue(now)
+        if own < given:
+            return {"deadline": own, "first": True} if can_correct else {"deadline": own}
+        return {} if given == math.inf else {"deadline": given}
+
+    def _withhold(self, cause: str) -> None:
+        """Fails in a task of its own, since each failure starts the next commit of the line."""
+        self._was_withheld = True
+        error = AbreastError("outcome_forgotten", cause)
+        self.timeout.set(0, lambda: self.session.fail(self, error))
+
+    def end_attempt(self, may_have_applied: bool) -> None:
+        if self.in_flight:
+            self.in_flight = False
+            self._left_doubt |= may_have_applied
+            self._doubt.attempt_ended(may_have_applied)
+
+    def succeed(self, message: Message) -> None:
+        self.end_attempt(may_have_applied=True)
+        if self._forgotten_because:
+            # The key was that of an empty commit, which need not be this call's.
+            self._fail_in_doubt("outcome_forgotten", self._forgotten_because, answered=True)
+        else:
+            self._leave(answered=True, is_settled=True)
+            super().succeed(message)
+
+    def refused(self, error: AbreastError) -> bool:
+        if self._turn:
+            self._turn.refused(was_early=error.code == "out_of_order")
+        return super().refused(error)
+
+    def disconnected(self, reason: str) -> None:
+        super().disconnected(reason)
+        if self._turn:
+            self._turn.disconnected()
+
+    def failed(self, error: AbreastError, answered: bool) -> None:
+        self.end_attempt(may_have_applied=not answered)
+        self.timeout.cancel()
+        is_key_used = answered and error.code in _KEY_USED
+        if self._forgotten_because:
+            code = "outcome_forgotten" if is_key_used else "unknown_outcome"
+            self._fail_in_doubt(code, self._forgotten_because, answered)
+            return
+        is_too_late = self._may_expire_unseen and error.code == "expired"
+        if is_too_late:
+            self.session.revision_time = 0
+        is_settled = answered and _settles(error) and not is_too_late
+        if answered and error.code == "wrong_cluster" and self._may_be_of_an_ancestor():
+            self._fail_in_doubt("outcome_forgotten", error.message, answered)
+        elif is_settled or not self._doubt.may_apply:
+            self._leave(answered, is_settled)
+            super().failed(error, answered)
+        else:
+            self._give_up(error, answered, is_key_used)
+
+    def _give_up(self, error: AbreastError, answered: bool, is_key_used: bool) -> None:
+        # A refusal's own words may say that its attempt applied nothing, which would mislead.
+        is_refusal = not self._was_withheld and (answered or self.last_refusal)
+        cause = f"the last attempt ended with {error.code}" if is_refusal else error.message
+        # A caller that repeats a commit until its outcome is known must learn when to stop.
+        is_last_word = error.code == "outcome_forgotten" or (answered and self._doubt.calls == 1)
+        if not is_last_word or self._left_doubt:
+            self._fail_in_doubt("unknown_outcome", cause, answered)
+            return
+        if answered:
+            cause += f": {error.message}"
+        if is_key_used or cause == _OTHER_SCOPE:
+            self._fail_in_doubt("outcome_forgotten", cause, answered)
+        else:
+            self._forgotten_because, self._was_withheld = cause, False
+            self.begin()
+
+    def _may_be_of_an_ancestor(self) -> bool:
+        """A cluster that was recovered twice refuses the oldest id, but may hold its commits."""
+        is_recovered = "-" in (self.session.link.cluster or "")
+        return is_recovered and not self._turn and not self._doubt.may_apply
+
+    def _leave(self, answered: bool, is_settled: bool) -> None:
+        if self._turn:
+            held = self._turn.leave(answered)
+            self.session.start(self.next)
+            self.session.start(held)
+        else:
+            self._doubts.leave(self._key, self._doubt, is_settled)
+
+    def _fail_in_doubt(self, code: str, cause: str, answered: bool) -> None:
+        self._leave(answered, is_settled=False)
+        writer, seq = self._key
+        problem = f'the commit with writer "{writer}" and seq {seq} may or may not apply: {cause}'
+        super().failed(AbreastError(code, problem), answered)
+
+
+def _settles(refusal: AbreastError) -> bool:
+    return refusal.code in _SETTLING or (
+        refusal.code in _SETTLING_AT_A_REVISION and refusal.revision is not None
+    )
