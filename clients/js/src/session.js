@@ -6,6 +6,7 @@ import { Doubts } from "./doubts.js";
 import { AbreastError, isTransient, tell } from "./error.js";
 import { encode } from "./json.js";
 import { Link } from "./link.js";
+import { Visibility } from "./visibility.js";
 
 const MOST_OPERATIONS = 100_000;
 
@@ -57,6 +58,11 @@ export class Session {
    */
   constructor(urls, options) {
     this.timeoutMs = Math.min(options.timeoutMs ?? 30_000, LONGEST_TIMER_MS);
+    this.visibility = new Visibility(options.hiddenEveryMs, (hiddenEveryMs) => {
+      for (const group of [...this.#subscriptions]) {
+        if ((group.ownEveryMs ?? Infinity) < hiddenEveryMs) this.#restart(group);
+      }
+    });
     const linkOptions = { ...options, timeoutMs: this.timeoutMs };
     this.link = new Link(urls, linkOptions, {
       onState: (connection) => {
@@ -91,6 +97,7 @@ export class Session {
         }
       },
     });
+    this.visibility.start();
   }
 
   newId() {
@@ -118,10 +125,28 @@ export class Session {
     const progress = this.#operations.get(operation);
     if (!progress || progress.paused) return;
     progress.paused = true;
+    this.#endAttempt(operation, "the group is paused");
+  }
+
+  /**
+   * Asks for a group again, if a node has it or is about to.
+   * @param {Operation} group
+   */
+  #restart(group) {
+    if (!this.#attempts.has(this.#operations.get(group)?.id ?? 0)) return;
+    this.#endAttempt(group, "the page has just been hidden or shown");
+    this.start(group);
+  }
+
+  /**
+   * @param {Operation} operation
+   * @param {string} reason
+   */
+  #endAttempt(operation, reason) {
     this.tell(operation, { op: "unsubscribe" });
     this.#forgetAttempt(operation);
     operation.quarantine?.disconnected(undefined);
-    operation.disconnected("the group is paused");
+    operation.disconnected(reason);
   }
 
   /** @param {Operation} operation */
@@ -168,6 +193,7 @@ export class Session {
   close() {
     this.#closed = true;
     for (const subscription of this.#subscriptions) subscription.stop?.();
+    this.visibility.close();
     this.link.close();
     for (const operation of [...this.#operations.keys()]) this.fail(operation, CLOSED);
   }

@@ -48,7 +48,6 @@ export class Watch {
   #members;
   #onState;
   #onError;
-  #everyMs;
   /** @type {string | undefined} */
   #fingerprint;
   /** @type {number | undefined} */
@@ -80,11 +79,16 @@ export class Watch {
    * @param {number} everyMs
    */
   constructor(session, members, onState, onError, everyMs) {
-    this.#everyMs = everyMs;
+    this.ownEveryMs = everyMs;
     this.#session = session;
     this.#members = copy({ members }).members;
     this.#onState = onState;
     this.#onError = onError;
+  }
+
+  get #everyMs() {
+    const hiddenMs = this.#session.visibility.everyMs;
+    return hiddenMs > 0 ? Math.max(hiddenMs, this.ownEveryMs) : this.ownEveryMs;
   }
 
   /** @returns {[number, string]} */
