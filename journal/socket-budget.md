@@ -72,3 +72,15 @@ The rehearsal ran out of time after 5 to 8 of its 30 rounds, as it often does at
 
 A write's floor is the kernel's `send`, with the receiver's TCP and waking its reader. That is three fifths of what a write costs here. A handshake's is its cryptography, about a third of a connection's cost.
 All else is flat: no leaf in decoding a commit is over 1% of the threads' time.
+
+## Stale after 2 s again
+
+In 0.10.0 a patient client showed a frozen node's rows as live for 2.5 s, where 0.9.3 had 2 s. One limit served two ends: to stop trusting the rows, and to give the node up.
+
+| Option | Verdict |
+| --- | --- |
+| go back to an `alive` after 0.92 s | An idle console would get half as many again. |
+| keep 1.4 s, and leave after 2 s | A node would have 0.6 s to spare. By arithmetic, a stall of one second would then move over a quarter of its idle consoles. |
+| **keep 1.4 s, turn stale after 2 s, and leave after 2.5** | Chosen. It costs no message. A stall of 0.6 to 1.1 s now shows as a moment of staleness, and moves nobody. |
+
+So the move still comes half a second later than in 0.9.3. The offer is now `patient=2`. Clients of 0.10.0 give 1, and get the 2 s and the frequent `alive` of 0.9.3.
