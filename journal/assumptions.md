@@ -107,6 +107,8 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | --- | --- | --- |
 | [A ranked hop](ranked-hops.md) | the rows that it leaves out come later in the order, and would not fail | ranks that never go against the order, and the checks of `Ranking` on each listing. `RankedHopsTest` compares it with level 6. Its list counts against the commit's memory |
 | | only the columns that it has read can bring one of those rows forward | `RacingListingsTest` and `ReadSetTest` |
+| A `CALL` that writes | running its body for one row after another is what one statement for each row would do, under the same policies | `WritingCallsTest` compares the two, and `RandomWritePoliciesTest` has such calls |
+| An id with no label | no vertex with that id comes under a label that it has not tried | it reads the key that every new vertex writes, as the scan did |
 | `PlainParameters` | it reads a text as the parser does, or not at all | `PlainParametersTest`, on whole, cut and damaged texts. It keeps nothing |
 
 ## The archive

@@ -185,6 +185,12 @@ public final class ClaimEqualities {
         clause(loop);
         body.forEach(this::write);
       }
+      case Write.Call call ->
+          call.branches()
+              .forEach(branch -> {
+                block(branch.reads());
+                branch.writes().forEach(step -> write(step.write()));
+              });
       case Write.Delete delete -> delete.targets().forEach(this::expr);
     }
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Turns {@code SHOW CONSTRAINTS} into a query that has the constraints as a parameter. */
 public final class ConstraintListing {
   private static final String ROWS = "all constraints";
+  private static final Pattern VERSION_AND_SHOW =
+      Pattern.compile("CYPHER\\s+5\\s+SHOW", Pattern.CASE_INSENSITIVE);
   private static final List<String> COLUMNS =
       List.of(
           "name",
@@ -53,7 +56,8 @@ public final class ConstraintListing {
     while (start < text.length() && Character.isWhitespace(text.charAt(start))) {
       start++;
     }
-    return text.regionMatches(true, start, "SHOW", 0, "SHOW".length())
+    return (text.regionMatches(true, start, "SHOW", 0, "SHOW".length())
+            || VERSION_AND_SHOW.matcher(text).region(start, text.length()).lookingAt())
         && takeStart(new Words(text)) != null;
   }
 

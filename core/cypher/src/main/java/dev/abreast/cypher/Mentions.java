@@ -198,6 +198,12 @@ public final class Mentions {
         clause(loop);
         body.forEach(this::write);
       }
+      case Write.Call call ->
+          call.branches()
+              .forEach(branch -> {
+                block(branch.reads());
+                branch.writes().forEach(step -> write(step.write()));
+              });
       case Write.Delete delete -> delete.targets().forEach(this::expr);
     }
   }

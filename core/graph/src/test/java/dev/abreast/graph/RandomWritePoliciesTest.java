@@ -48,13 +48,18 @@ final class RandomWritePoliciesTest {
           "MATCH (v:%s {id: $i}), (w:%s {id: $j}) MERGE (v)-[e:R]->(w) SET e.n = $j, e.stamp = $stamp",
           "MATCH (:%s {id: $i})-[e]->(:%s) SET e.n = $j, e.stamp = $stamp",
           "MATCH (v:%s {id: $i})-[e]-(), (w:%s {id: $j}) DELETE e MERGE (v)-[f:S]->(w) SET f.stamp = $stamp",
-          "MATCH (:%s {id: $i})<-[e]-(:%s) DELETE e");
+          "MATCH (:%s {id: $i})<-[e]-(:%s) DELETE e",
+          "MATCH (v {id: $i}) SET v.n = $j, v.stamp = $stamp",
+          "MATCH (v:%s) CALL (v) { MATCH (v)-->(w:%s) SET w.n = $j, w.stamp = $stamp }",
+          "CALL { MATCH (v:%s {id: $i}) DETACH DELETE v UNION MERGE (w:%s {id: $j}) SET w.stamp = $stamp }");
 
   /** None can fail, and together they come to an element in each way that a pattern can. */
   private static final List<String> READS =
       List.of(
           "MATCH (a) RETURN elementId(a)",
           "MATCH (a:%s) RETURN elementId(a)",
+          "MATCH (a {id: $i}) RETURN elementId(a)",
+          "MATCH (a)-->(b) WHERE b.id IN [$i, $j] RETURN elementId(a)",
           "MATCH (a:%s {n: $j}) RETURN elementId(a)",
           "MATCH (a:%s) WITH elementId(a) AS x ORDER BY x LIMIT 1 RETURN x",
           "MATCH (a:%s) RETURN COUNT { (a)--() }",
@@ -119,7 +124,8 @@ final class RandomWritePoliciesTest {
     }
     List<Change> changes = new ArrayList<>();
     for (String text : texts) {
-      Member statement = RandomPolicies.withClaims(new Member(text, params));
+      String sent = reads.contains(text) && random.nextBoolean() ? insideWritingCall(text) : text;
+      Member statement = RandomPolicies.withClaims(new Member(sent, params));
       changes.add(new Change.Cypher(policies.policies.applyTo(statement, policies.use)));
     }
     NaiveGraph before = contents(store.leader.graph);
@@ -138,6 +144,11 @@ final class RandomWritePoliciesTest {
           .containsExactlyInAnyOrderElementsOf(expected.rows());
     }
     return !seen.equals(policies.visiblePart(after));
+  }
+
+  /** The same read, in a subquery whose write changes nothing. */
+  private static String insideWritingCall(String read) {
+    return "CALL { FOREACH (none IN [] | CREATE (:A)) " + read + " AS found } RETURN found";
   }
 
   private static String nextStatement(SplittableRandom random) {

@@ -9,6 +9,7 @@ import dev.abreast.cypher.value.VertexHandle;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.VertexId;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -151,6 +152,11 @@ public interface Data {
 
   /** The first labels of the vertices that may have this one too. All voters give the same. */
   List<String> carriersOf(String label);
+
+  /** Some labels, among which is the first of every vertex. */
+  default Collection<String> firstLabels() {
+    throw new UnsupportedOperationException("only the newest edition seeks an id in any label");
+  }
 
   /** Those besides the first, sorted. */
   List<String> otherLabels(Vertex vertex);

@@ -30,6 +30,7 @@ final class Effects {
       case Write.Delete delete -> delete(delete);
       case Write.ForEach loop -> loop(loop);
       case Write.Merge merge -> merge(merge);
+      case Write.Call call -> call(call);
     };
   }
 
@@ -68,6 +69,34 @@ final class Effects {
         }
       }
       return rows;
+    };
+  }
+
+  private Effect call(Write.Call call) {
+    List<Routine> branches =
+        call.branches().stream()
+            .map(each -> new Routine(each.reads().clauses(), each.writes(), clauses))
+            .toList();
+    List<Variable> columns = call.columns();
+    return (run, writes, rows) -> {
+      run.budget.tick(rows.size());
+      List<Row> output = new ArrayList<>();
+      for (Row row : rows) {
+        int before = output.size();
+        for (int i = 0; i < branches.size(); i++) {
+          List<Row> found = branches.get(i).run(run, writes, row, false);
+          List<Variable> yielded = call.branches().get(i).reads().columns();
+          if (!columns.isEmpty()) {
+            found.forEach(
+                inner -> output.add(row.copy(run.budget).set(columns, inner.get(yielded))));
+          }
+        }
+        if (output.size() == before && (columns.isEmpty() || call.optional())) {
+          columns.forEach(column -> row.set(column, null));
+          output.add(row);
+        }
+      }
+      return output;
     };
   }
 

@@ -16,10 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lookup implements Pattern.Step {
   private final Node node;
-  private final String label;
-  private final Index index;
+  private final @Nullable String label;
+
+  /** Null if it goes by id. */
+  private final @Nullable Index index;
+
   private final @Nullable Index finer;
-  private final boolean isById;
+
   private final boolean isList;
   private final Term key;
   private final Rest rest;
@@ -27,10 +30,20 @@ final class Lookup implements Pattern.Step {
   /** If it finds many vertices, it asks for the {@code finer} index. */
   Lookup(Move.Seek seek, @Nullable Index finer, Rest rest, Terms terms) {
     node = new Node(seek.node());
-    index = seek.index();
-    label = index.label().intern();
+    index = seek.isById() ? null : seek.index();
+    label = seek.index().label().intern();
     this.finer = finer;
-    isById = seek.isById();
+
+    isList = seek.isList();
+    key = terms.of(seek.key());
+    this.rest = rest;
+  }
+
+  Lookup(Move.SeekInAnyLabel seek, Rest rest, Terms terms) {
+    node = new Node(seek.node());
+    label = null;
+    index = null;
+    finer = null;
     isList = seek.isList();
     key = terms.of(seek.key());
     this.rest = rest;
@@ -39,7 +52,7 @@ final class Lookup implements Pattern.Step {
   @Override
   public void take(Matcher matcher) {
     Reader reader = matcher.reader;
-    List<?> keys = isById || reader.has(index) ? keys(matcher) : null;
+    List<?> keys = index == null || reader.has(index) ? keys(matcher) : null;
     matcher.bindEach(node, keys == null ? reader.vertices(label) : find(keys, matcher), rest);
   }
 
@@ -61,14 +74,14 @@ final class Lookup implements Pattern.Step {
     List<Vertex> vertices = new ArrayList<>(matcher.exemptAt(node));
     for (int i = 0; i < keys.size(); i++) {
       Object value = keys.get(i);
-      if (isById) {
+      if (index == null) {
         reader.lookUp(label, value, vertices);
       } else if (value != null) {
         reader.lookUp(index, value, finer, vertices);
       }
     }
-    if (!isById) {
-      vertices.addAll(reader.carrying(label));
+    if (index != null) {
+      vertices.addAll(reader.carrying(index.label()));
     }
     return vertices.size() > 1 ? distinctInOrder(vertices) : vertices;
   }

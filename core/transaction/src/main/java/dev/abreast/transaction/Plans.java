@@ -29,7 +29,7 @@ final class Plans {
 
   private final Edition edition;
   private final Query query;
-  private final List<WritingQuery.Step> writes;
+
   private final IdentityHashMap<Clause.Match, List<List<Move>>> plans = new IdentityHashMap<>();
   private final IdentityHashMap<Clause.Filter, List<Move.Test>> tests = new IdentityHashMap<>();
   private final IdentityHashMap<Clause, Limit> limits = new IdentityHashMap<>();
@@ -42,9 +42,8 @@ final class Plans {
   Plans(WritingQuery checked, Edition edition) {
     this.edition = edition;
     query = checked.reads();
-    writes = checked.writes();
-    plan(query.shape(), writes, false);
-    writes.forEach(step -> plan(step.write()));
+
+    plan(query.shape(), checked.writes());
   }
 
   /** The indexes that it would use. */
@@ -83,6 +82,11 @@ final class Plans {
   /** The match whose first row tells that a block has rows, and any error of theirs, or null. */
   @Nullable Clause decidingMatchOf(Block block) {
     return decidingMatches.get(block);
+  }
+
+  private void plan(Block block, List<WritingQuery.Step> writes) {
+    plan(block, writes, false);
+    writes.forEach(step -> plan(step.write()));
   }
 
   private void plan(Block block) {
@@ -222,6 +226,8 @@ final class Plans {
         plan(loop);
         body.forEach(this::plan);
       }
+      case Write.Call call ->
+          call.branches().forEach(branch -> plan(branch.reads(), branch.writes()));
       case Write.Delete(var targets, _, var sight) -> {
         targets.forEach(this::plan);
         plan(sight == null ? null : sight.test());

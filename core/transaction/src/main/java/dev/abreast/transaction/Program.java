@@ -3,7 +3,6 @@ package dev.abreast.transaction;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.WritingQuery;
-import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.QueryError;
@@ -12,7 +11,6 @@ import dev.abreast.model.Member;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** A query of a commit, planned and compiled. Immutable; any thread may use it. */
 public final class Program {
@@ -23,19 +21,13 @@ public final class Program {
 
   final List<Data.Index> rivalIndexes;
 
-  /** How many of its writes are a DELETE, or a loop with one. */
+  /** How many of its writes are a DELETE, or a loop or a call with one. */
   final int deletes;
 
-  private final Part[] parts;
+  private final Routine routine;
 
-  /** The clauses after the last write. */
-  private final Pipeline ending;
-
-  /** The same, for whoever only asks if there are rows. */
+  /** Its last clauses, for whoever only asks if there are rows. */
   private final Pipeline someOfEnding;
-
-  /** A write, with the clauses between it and the one before. */
-  private record Part(Pipeline reads, WritingQuery.Step step, Effect effect) {}
 
   Program(WritingQuery checked, Edition edition) {
     query = checked.reads();
@@ -44,18 +36,9 @@ public final class Program {
     rivalIndexes = List.copyOf(plans.rivalIndexes());
 
     Clauses compiler = new Clauses(plans, edition);
-    List<Clause> clauses = query.shape().clauses();
-    parts = new Part[checked.writes().size()];
-    int done = 0;
-    for (int i = 0; i < parts.length; i++) {
-      WritingQuery.Step step = checked.writes().get(i);
-      Pipeline reads = compiler.pipeline(clauses.subList(done, step.position()));
-      parts[i] = new Part(reads, step, new Effects(compiler).of(step.write()));
-      done = step.position();
-    }
-    ending = compiler.pipeline(clauses.subList(done, clauses.size()));
-    someOfEnding = parts.length == 0 ? compiler.someOf(query.shape()) : ending;
-    deletes = (int) Stream.of(parts).filter(part -> Writes.deletes(part.step.write())).count();
+    routine = new Routine(query.shape().clauses(), checked.writes(), compiler);
+    someOfEnding = checked.writes().isEmpty() ? compiler.someOf(query.shape()) : routine.ending;
+    deletes = (int) checked.writes().stream().filter(step -> Writes.deletes(step.write())).count();
   }
 
   /** The same, for a query that differs only in its arguments. */
@@ -65,8 +48,7 @@ public final class Program {
     rivalIndexes = compiled.rivalIndexes;
 
     deletes = compiled.deletes;
-    parts = compiled.parts;
-    ending = compiled.ending;
+    routine = compiled.routine;
     someOfEnding = compiled.someOfEnding;
   }
 
@@ -111,18 +93,12 @@ public final class Program {
 
   /** Makes its writes, and returns its rows, in no order yet. */
   List<Row> run(Run run, Writes writes) {
-    Row start = new Row(query.slots());
-    List<Row> rows = start.alone(run.budget);
-    for (Part part : parts) {
-      rows = run.sorted(part.reads.apply(run, rows, start), part.step.order(), part.step.ties());
-      rows = writes.make(part.step.write(), part.effect, rows);
-    }
-    return ending.apply(run, rows, start);
+    return routine.run(run, writes, new Row(query.slots()), true);
   }
 
   /** The rows of one that writes nothing, in no order yet. */
   List<Row> rows(Run run) {
-    return ending.rowsFor(run, new Row(query.slots()));
+    return routine.ending.rowsFor(run, new Row(query.slots()));
   }
 
   static Program ofCondition(String text, boolean isOfEdges) {
@@ -136,7 +112,7 @@ public final class Program {
    */
   boolean accepts(Run run, Entity element) {
     try {
-      return !ending.rowsFor(run, new Row(query.slots()).set(0, element)).isEmpty();
+      return !routine.ending.rowsFor(run, new Row(query.slots()).set(0, element)).isEmpty();
     } catch (QueryError _) {
       return false;
     }

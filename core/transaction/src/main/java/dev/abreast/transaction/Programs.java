@@ -99,6 +99,10 @@ final class Programs {
       case Write.Merge merge ->
           picksSubjectByValue(merge.onCreate()) || picksSubjectByValue(merge.onMatch());
       case Write.ForEach loop -> loop.body().stream().anyMatch(Programs::picksSubjectByValue);
+      case Write.Call call ->
+          call.branches().stream()
+              .flatMap(branch -> branch.writes().stream())
+              .anyMatch(step -> picksSubjectByValue(step.write()));
       case Write.Create _, Write.Delete _ -> false;
     };
   }

@@ -175,8 +175,19 @@ final class Reader implements GraphReader {
     return found;
   }
 
-  /** Adds the vertices that have this id, and this label in any place. */
-  void lookUp(String label, @Nullable Object id, List<Vertex> found) {
+  /**
+   * Adds the vertices that have this id, and this label in any place. Null stands for any label.
+   */
+  void lookUp(@Nullable String label, @Nullable Object id, List<Vertex> found) {
+    if (label == null) {
+      for (String first : data.firstLabels()) {
+        Vertex vertex = find(first, id);
+        if (vertex != null) {
+          found.add(vertex);
+        }
+      }
+      return;
+    }
     List<String> carriers = carriersOf(label);
     for (int i = -1; i < carriers.size(); i++) {
       Vertex vertex = find(i < 0 ? label : carriers.get(i), id);

@@ -59,8 +59,15 @@ final class Writes {
   }
 
   static boolean deletes(Write write) {
-    return write instanceof Write.Delete
-        || (write instanceof Write.ForEach loop && loop.body().stream().anyMatch(Writes::deletes));
+    return switch (write) {
+      case Write.Delete _ -> true;
+      case Write.ForEach loop -> loop.body().stream().anyMatch(Writes::deletes);
+      case Write.Call call ->
+          call.branches().stream()
+              .flatMap(branch -> branch.writes().stream())
+              .anyMatch(step -> deletes(step.write()));
+      case Write.Create _, Write.Merge _, Write.Assign _ -> false;
+    };
   }
 
   /**
@@ -69,7 +76,7 @@ final class Writes {
   List<Row> make(Write write, Effect effect, List<Row> rows) {
     deletesLeft -= write instanceof Write.Delete ? 1 : 0;
     List<Row> output = effect.apply(run, this, rows);
-    deletesLeft -= write instanceof Write.ForEach && deletes(write) ? 1 : 0;
+    deletesLeft -= !(write instanceof Write.Delete) && deletes(write) ? 1 : 0;
     if (deletesLeft == 0 && !owed.isEmpty()) {
       throw stillHasEdges(owed.values().iterator().next());
     }

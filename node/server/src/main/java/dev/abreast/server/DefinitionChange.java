@@ -1,6 +1,7 @@
 package dev.abreast.server;
 
 import dev.abreast.cypher.Policies;
+import dev.abreast.cypher.syntax.NewForms;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.FeatureLevel;
@@ -34,6 +35,9 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
 
   /** The lowest served level at which every node can read and obey these definitions. */
   FeatureLevel levelNeeded() {
+    if (given.values().stream().filter(Objects::nonNull).anyMatch(NewForms::areIn)) {
+      return FeatureLevel.TWELVE;
+    }
     boolean isNew =
         given.values().stream()
             .filter(Objects::nonNull)

@@ -138,6 +138,12 @@ final class RandomExpressions {
     return switch (dice.below(4)) {
       case 0 -> "(" + property(names, "m") + " * 2)";
       case 1 -> "(12 / " + property(names, "n") + ")";
+      case 2 ->
+          "CASE WHEN "
+              + property(names, "n")
+              + " = 0 THEN fail('no ' + "
+              + property(names, "s")
+              + ") ELSE 1 END";
       default -> "(7 % (" + property(names, "n") + " + size(" + property(names, "s") + ")))";
     };
   }

@@ -8,26 +8,24 @@ grammar Cypher;
 
 options { caseInsensitive = true; }
 
-tokens { LINKED_OPEN, LINKED_CLOSE, COMPREHENSION_OPEN, MAPS_TO, DATA_OPEN, FOREACH }
+tokens { LINKED_OPEN, LINKED_CLOSE, COMPREHENSION_OPEN, MAPS_TO, DATA_OPEN, FOREACH, VALIDATE }
 
 query : statement ';'? EOF ;
 policy : expression EOF ;
 statement : branch (union branch)* ;
 union : UNION (ALL | DISTINCT)? ;
-branch : clause+ result? | result ;
+// The Syntax class refuses a write where only reads may stand.
+branch : action+ result? | result ;
 result : RETURN projection ;
 
-clause
-    : match
-    | unwind
-    | with
-    | call
-    ;
+clause : match | unwind | with | call | validate ;
 
 match : OPTIONAL? MATCH pattern where? ;
 unwind : UNWIND expression AS name ;
 with : WITH projection where? ;
 call : OPTIONAL? CALL importList? '{' statement '}' ;
+validate : CALL VALIDATE '(' expression ',' expression ',' expression ')' ;
+
 importList : '(' (STAR | variable (',' variable)*)? ')' ;
 where : WHERE expression ;
 

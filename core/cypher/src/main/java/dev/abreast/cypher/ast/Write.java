@@ -1,5 +1,6 @@
 package dev.abreast.cypher.ast;
 
+import dev.abreast.cypher.WritingQuery;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,24 @@ public sealed interface Write {
       };
     }
   }
+
+  /**
+   * A CALL that writes, or a UNION that does. It runs each branch for one row, and then for the
+   * next.
+   *
+   * @param columns extend the row by each row of each branch, by position. With none, each row goes
+   *     on once
+   * @param optional whether a row for which the branches yield nothing stays, with null columns
+   */
+  record Call(List<Routine> branches, List<Expr.Variable> columns, boolean optional)
+      implements Write {}
+
+  /**
+   * The clauses and the writes of a subquery.
+   *
+   * @param reads its imports are all the outer variables in its scope
+   */
+  record Routine(Block reads, List<WritingQuery.Step> writes) {}
 
   /** A test that the caller may see an edge and its far end. One that fails hides them. */
   record Sight(Expr.Variable edge, Expr.Variable end, Expr test) {}

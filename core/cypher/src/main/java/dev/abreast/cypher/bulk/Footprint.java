@@ -334,6 +334,9 @@ final class Footprint {
       case Write.Merge merge -> merge(merge, isInLoop);
       case Write.Assign assign -> assign.assignments().forEach(each -> assign(each, isInLoop));
       case Write.Delete delete -> delete(delete, isInLoop);
+      case Write.Call _ ->
+          throw BulkStatement.refusal(
+              "only its last CALL may write, with IN TRANSACTIONS after it");
       case Write.ForEach loop -> {
         clause(loop.loop());
         phase += loop.listsMatches() && !isInLoop ? 1 : 0;

@@ -1,5 +1,6 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -7,6 +8,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.value.Order;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,7 +25,25 @@ import java.util.stream.Stream;
  * @param sequence the order of its rows, whose ties the columns break
  */
 record Body(
-    List<Clause> clauses, List<String> names, List<Variable> columns, RowSequence sequence) {
+    List<Clause> clauses,
+    List<String> names,
+    List<Variable> columns,
+    RowSequence sequence,
+    List<WritingQuery.Step> writes) {
+  Body(List<Clause> clauses, List<String> names, List<Variable> columns, RowSequence sequence) {
+    this(clauses, names, columns, sequence, List.of());
+  }
+
+  Body with(List<WritingQuery.Step> steps) {
+    return new Body(clauses, names, columns, sequence, List.copyOf(steps));
+  }
+
+  /** Its writes, among the clauses of a block that was made from it. */
+  Write.Routine routine(Block block, Scope outer) {
+    List<Variable> imports = reads(outer.variables(), Integer.MAX_VALUE);
+    return new Write.Routine(
+        new Block(imports, block.clauses(), block.columns(), block.order()), writes);
+  }
 
   /** What takes a statement's rows. */
   enum Use {

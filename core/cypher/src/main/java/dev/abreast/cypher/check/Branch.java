@@ -1,6 +1,7 @@
 package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.WritingQuery;
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Clause.Binding;
@@ -15,6 +16,7 @@ import dev.abreast.cypher.grammar.CypherParser.ClauseContext;
 import dev.abreast.cypher.grammar.CypherParser.ImportListContext;
 import dev.abreast.cypher.grammar.CypherParser.MatchContext;
 import dev.abreast.cypher.grammar.CypherParser.ProjectionContext;
+import dev.abreast.cypher.grammar.CypherParser.ResultContext;
 import dev.abreast.cypher.grammar.CypherParser.UnwindContext;
 import dev.abreast.cypher.grammar.CypherParser.WithContext;
 import dev.abreast.cypher.grammar.CypherParser.WritingQueryContext;
@@ -36,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class Branch {
   private final Checker checker;
   private final List<Clause> clauses = new ArrayList<>();
+  private final List<WritingQuery.Step> writes = new ArrayList<>();
   private Scope scope;
   private RowSequence sequence = RowSequence.ONE_ROW;
 
@@ -46,44 +49,63 @@ final class Branch {
 
   static Body check(
       Checker checker, BranchContext syntax, Scope outer, Body.Use use, boolean isOrderSeen) {
-    boolean startsWithWith = !syntax.clause().isEmpty() && syntax.clause(0).with() != null;
-    Scope scope = use == Body.Use.CALL_WITH_IMPORTS && !startsWithWith ? Scope.EMPTY : outer;
+    ClauseContext first = syntax.action().isEmpty() ? null : syntax.action(0).clause();
+    WithContext opening = first == null ? null : first.with();
+    Scope scope = use == Body.Use.CALL_WITH_IMPORTS && opening == null ? Scope.EMPTY : outer;
     if (use == Body.Use.CALL_WITH_IMPORTS
-        && startsWithWith
+        && opening != null
         && checker.edition.atLeast(Edition.SIXTH)) {
-      ProjectionContext imports = syntax.clause(0).with().projection();
+      ProjectionContext imports = opening.projection();
       scope = imports.STAR() == null ? scope.importing(Projection.variableNames(imports)) : scope;
     }
-    return new Branch(checker, scope).check(syntax, use, isOrderSeen);
+    Branch branch = new Branch(checker, scope);
+    return syntax.action().stream().anyMatch(Writes::areIn)
+        ? branch.checkWriting(syntax.action(), syntax.result(), true)
+        : branch.check(syntax, use, isOrderSeen);
   }
 
-  /** Checks a statement that may write, and adds its writes to a list. */
-  static Body checkWriting(
-      Checker checker, WritingQueryContext syntax, List<WritingQuery.Step> writes) {
-    Branch branch = new Branch(checker, Scope.EMPTY);
-    for (ActionContext step : syntax.action()) {
+  /** Checks a whole statement that may write. */
+  static Body checkWriting(Checker checker, WritingQueryContext syntax) {
+    return new Branch(checker, Scope.EMPTY).checkWriting(syntax.action(), syntax.result(), false);
+  }
+
+  private Body checkWriting(
+      List<ActionContext> actions, @Nullable ResultContext result, boolean needsNames) {
+    for (ActionContext step : actions) {
       if (step.clause() != null) {
-        branch.clause(step.clause(), true);
+        clause(step.clause(), true);
       } else {
-        branch.write(step, writes);
+        write(step);
       }
     }
-    if (syntax.result() != null) {
-      return branch.projection(syntax.result().projection(), true).result(false);
+    if (result != null) {
+      return projection(result.projection(), true).result(needsNames).with(writes);
     }
-    if (syntax.action().getLast().clause() != null) {
-      throw Position.of(syntax.action().getLast())
-          .bad("a write or a RETURN must follow this last clause");
+    if (!mayEndWith(actions.getLast())) {
+      throw Position.of(actions.getLast()).bad("a write or a RETURN must follow this last clause");
     }
-    return Body.of(branch.clauses, List.of());
+    return Body.of(clauses, List.of()).with(writes);
   }
 
-  private void write(ActionContext syntax, List<WritingQuery.Step> writes) {
+  /** Whether it is there for its effect, and adds no column. */
+  private static boolean mayEndWith(ActionContext action) {
+    ClauseContext clause = action.clause();
+    return clause == null
+        || clause.validate() != null
+        || (clause.call() != null && clause.call().statement().branch(0).result() == null);
+  }
+
+  /** Notes a write, which takes the rows as they are now. */
+  private void add(Write write) {
+    List<Variable> ties = checker.edition.atLeast(Edition.SIXTH) ? sequence.identity() : List.of();
+    writes.add(new WritingQuery.Step(clauses.size(), sequence.settledKeys(), ties, write));
+  }
+
+  private void write(ActionContext syntax) {
     Writes check = new Writes(checker, scope, syntax);
     Write write = check.write();
     clauses.addAll(check.draws.clauses());
-    List<Variable> ties = checker.edition.atLeast(Edition.SIXTH) ? sequence.identity() : List.of();
-    writes.add(new WritingQuery.Step(clauses.size(), sequence.settledKeys(), ties, write));
+    add(write);
     if (!check.paths.isEmpty()) {
       clauses.add(new Clause.Let(checker.stage(syntax), List.copyOf(check.paths)));
     }
@@ -105,13 +127,16 @@ final class Branch {
       match(clause.match());
     } else if (clause.unwind() != null) {
       unwind(clause.unwind(), isOrderSeen);
+    } else if (clause.validate() != null) {
+      Expr check = checker.calls.validation(clause.validate().expression(), scope);
+      clauses.add(new Clause.Filter(checker.stage(clause), List.of(check), Barrier.NONE));
     } else {
       call(clause.call(), isOrderSeen);
     }
   }
 
   private Body check(BranchContext syntax, Body.Use use, boolean isOrderSeen) {
-    List<ClauseContext> all = syntax.clause();
+    List<ClauseContext> all = clausesOf(syntax);
     boolean[] isSeenAfter = whereOrderIsSeen(syntax, isOrderSeen);
     for (int i = 0; i < all.size(); i++) {
       clause(all.get(i), isSeenAfter[i]);
@@ -126,9 +151,13 @@ final class Branch {
     return Body.of(clauses, List.of());
   }
 
+  private static List<ClauseContext> clausesOf(BranchContext reads) {
+    return reads.action().stream().map(ActionContext::clause).toList();
+  }
+
   /** For each clause, whether anything can see the order of its rows. If not, none is kept. */
   private static boolean[] whereOrderIsSeen(BranchContext syntax, boolean atEnd) {
-    List<ClauseContext> all = syntax.clause();
+    List<ClauseContext> all = clausesOf(syntax);
     boolean[] after = new boolean[all.size()];
     boolean isSeen =
         syntax.result() != null && Projection.seesOrder(syntax.result().projection(), atEnd);
@@ -197,9 +226,8 @@ final class Branch {
   private void call(CallContext syntax, boolean isOrderSeen) {
     int firstSlot = checker.nextSlot();
     Body.Use use = syntax.importList() == null ? Body.Use.CALL_WITH_IMPORTS : Body.Use.CALL;
-    Body body =
-        checker.statements.statement(
-            syntax.statement(), imported(syntax.importList()), use, isOrderSeen);
+    Scope imports = imported(syntax.importList());
+    Body body = checker.statements.statement(syntax.statement(), imports, use, isOrderSeen);
 
     List<Variable> columns = new ArrayList<>();
     List<Binding> copies = new ArrayList<>();
@@ -224,7 +252,12 @@ final class Branch {
     own.keys().forEach(key -> columns.add(key.variable()));
     columns.addAll(own.named());
     Block block = Body.of(inner, columns.stream().distinct().toList()).unordered(firstSlot);
-    clauses.add(new Clause.Apply(checker.stage(syntax), block, syntax.OPTIONAL() != null));
+    boolean optional = syntax.OPTIONAL() != null;
+    if (body.writes().isEmpty()) {
+      clauses.add(new Clause.Apply(checker.stage(syntax), block, optional));
+    } else {
+      add(new Write.Call(List.of(body.routine(block, imports)), block.columns(), optional));
+    }
     sequence = sequence.nesting(own);
     if (own.basis() == RowSequence.Basis.ASKED
         && !own.keys().isEmpty()

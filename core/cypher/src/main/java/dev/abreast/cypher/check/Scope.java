@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +151,12 @@ record Scope(
     Set<String> others = new HashSet<>(lent);
     locals.keySet().stream().filter(name -> !names.contains(name)).forEach(others::add);
     return new Scope(locals, globals, grouped, others);
+  }
+
+  List<Variable> variables() {
+    return Stream.concat(locals.values().stream(), globals.values().stream())
+        .filter(each -> !each.equals(UNGROUPED))
+        .toList();
   }
 
   boolean hasGlobals() {

@@ -1,11 +1,13 @@
 package dev.abreast.cypher.check;
 
+import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Clause.Binding;
 import dev.abreast.cypher.ast.Expr.Literal;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.SortKey;
+import dev.abreast.cypher.ast.Write;
 import dev.abreast.cypher.check.RowSequence.Basis;
 import dev.abreast.cypher.grammar.CypherParser.BranchContext;
 import dev.abreast.cypher.grammar.CypherParser.StatementContext;
@@ -19,6 +21,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Checks statements: a sequence of clauses, or a union of several. */
 final class Statements {
@@ -52,7 +55,8 @@ final class Statements {
     List<String> names = parts.getFirst().body().names();
     List<Variable> columns =
         names.stream().map(_ -> checker.variable(null, Types.ANY, syntax)).toList();
-    List<KeyColumn> hidden = isOrderSeen ? keyColumns(parts) : List.of();
+    List<KeyColumn> hidden =
+        isOrderSeen && !(names.isEmpty() && Writes.areIn(syntax)) ? keyColumns(parts) : List.of();
     List<SortKey> keys =
         hidden.stream()
             .map(each -> new SortKey(checker.variable(null, Types.ANY, syntax), each.order()))
@@ -69,7 +73,17 @@ final class Statements {
     List<Variable> yielded =
         RowSequence.concat(columns, keys.stream().map(SortKey::variable).toList());
     List<Clause> clauses = new ArrayList<>();
-    clauses.add(new Clause.Union(stage, List.copyOf(branches), yielded));
+    List<WritingQuery.Step> writes = new ArrayList<>();
+    if (Writes.areIn(syntax)) {
+      List<Write.Routine> routines =
+          IntStream.range(0, parts.size())
+              .mapToObj(i -> parts.get(i).body().routine(branches.get(i), outer))
+              .toList();
+      writes.add(
+          new WritingQuery.Step(0, List.of(), List.of(), new Write.Call(routines, yielded, false)));
+    } else {
+      clauses.add(new Clause.Union(stage, List.copyOf(branches), yielded));
+    }
 
     boolean isPartial =
         parts.stream()
@@ -86,7 +100,7 @@ final class Statements {
           new Clause.Aggregate(checker.stage(syntax), columns, List.of(), List.of());
       sequence = sequence.group(distinct, clauses, like -> checker.variableLike(like, syntax));
     }
-    return new Body(clauses, names, columns, sequence);
+    return new Body(clauses, names, columns, sequence).with(writes);
   }
 
   private List<Part> parts(

@@ -96,9 +96,17 @@ abstract class Traversal {
       }
       case Write.ForEach(var loop, var body) ->
           new Write.ForEach((Clause.Unwind) clause(loop), body.stream().map(this::write).toList());
+      case Write.Call(var branches, var columns, boolean optional) ->
+          new Write.Call(branches.stream().map(this::routine).toList(), columns, optional);
       case Write.Delete(var targets, boolean detach, var sight) ->
           new Write.Delete(targets.stream().map(this::value).toList(), detach, sight);
     };
+  }
+
+  Write.Routine routine(Write.Routine routine) {
+    List<WritingQuery.Step> writes = new ArrayList<>(routine.writes());
+    Block reads = statement(routine.reads(), writes);
+    return new Write.Routine(reads, List.copyOf(writes));
   }
 
   private Write.Create create(Write.Create create) {

@@ -27,6 +27,7 @@ import dev.abreast.cypher.grammar.CypherParser.PathContext;
 import dev.abreast.cypher.grammar.CypherParser.RelationshipContext;
 import dev.abreast.cypher.grammar.CypherParser.SetContext;
 import dev.abreast.cypher.grammar.CypherParser.SignedContext;
+import dev.abreast.cypher.grammar.CypherParser.StatementContext;
 import dev.abreast.cypher.grammar.CypherParser.VariableAtomContext;
 import dev.abreast.cypher.grammar.CypherParser.VariableContext;
 import dev.abreast.cypher.grammar.CypherParser.WhereContext;
@@ -79,6 +80,18 @@ final class Writes {
     draws = new Draws(checker, action);
     this.checker = checker;
     this.scope = scope;
+  }
+
+  /** Whether a clause is a write, or a CALL with one. */
+  static boolean areIn(ActionContext action) {
+    return action.clause() == null
+        || (action.clause().call() != null && areIn(action.clause().call().statement()));
+  }
+
+  static boolean areIn(StatementContext statement) {
+    return statement.branch().stream()
+        .flatMap(branch -> branch.action().stream())
+        .anyMatch(Writes::areIn);
   }
 
   Write write() {

@@ -16,7 +16,6 @@ import org.antlr.v4.runtime.NoViableAltException;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.RecognitionException;
 import org.antlr.v4.runtime.Token;
-import org.antlr.v4.runtime.TokenStream;
 import org.antlr.v4.runtime.atn.PredictionMode;
 import org.antlr.v4.runtime.misc.IntervalSet;
 import org.antlr.v4.runtime.misc.ParseCancellationException;
@@ -64,7 +63,7 @@ public final class Syntax {
   private static <T> T parse(String text, Edition edition, Function<CypherParser, T> rule) {
     requireShort(text);
     List<CommonToken> tokens = Tokenizer.of(text, edition);
-    CypherParser parser = new ShallowParser(new CommonTokenStream(new ListTokenSource(tokens)));
+    CypherParser parser = new ShallowParser(tokens, edition);
     parser.removeErrorListeners();
     parser.setErrorHandler(new BailErrorStrategy());
     parser.getInterpreter().setPredictionMode(PredictionMode.SLL);
@@ -120,11 +119,15 @@ public final class Syntax {
    * tree large.
    */
   private static final class ShallowParser extends CypherParser {
+    private final List<CommonToken> tokens;
+    private final Edition edition;
     private int nesting;
     private int operands;
 
-    ShallowParser(TokenStream tokens) {
-      super(tokens);
+    ShallowParser(List<CommonToken> tokens, Edition edition) {
+      super(new CommonTokenStream(new ListTokenSource(tokens)));
+      this.tokens = tokens;
+      this.edition = edition;
     }
 
     @Override
@@ -136,7 +139,26 @@ public final class Syntax {
         throw Position.of(getCurrentToken())
             .tooMany(QueryLimits.PARSED_OPERANDS, "operands outside lists of constants");
       }
+      if (rule.getParent() instanceof CypherParser.ActionContext && ruleIndex != RULE_clause) {
+        requireWritable(rule);
+      }
       super.enterRule(rule, state, ruleIndex);
+    }
+
+    /** A write may stand in a statement, and in its CALL subqueries. */
+    private void requireWritable(ParserRuleContext write) {
+      ParserRuleContext place = write;
+      while (place.getParent() != null
+          && !(place instanceof CypherParser.SubqueryAtomContext)
+          && (edition.atLeast(Edition.SIXTH) || !(place instanceof CypherParser.CallContext))) {
+        place = place.getParent();
+      }
+      if (place instanceof CypherParser.SubqueryAtomContext && edition.atLeast(Edition.SIXTH)) {
+        throw UnsupportedCypher.writeInExpression(Position.of(getCurrentToken()));
+      }
+      if (!(place instanceof WritingQueryContext)) {
+        UnsupportedCypher.checkStop(tokens, getCurrentToken().getTokenIndex());
+      }
     }
 
     @Override

@@ -82,8 +82,12 @@ final class Tokenizer {
       joinFunctionName(all);
       if (edition.atLeast(Edition.SIXTH)) {
         markForEach(all);
+        joinValidation(all);
       }
     } while (all.getLast().getType() != Token.EOF);
+    if (edition.atLeast(Edition.SIXTH)) {
+      dropVersion(all);
+    }
     all = withTypesJoined(all);
     Keywords.markVariables(all, edition);
     new Tokenizer(all).classify();
@@ -93,6 +97,50 @@ final class Tokenizer {
   /** The types of token that can start a rule of the grammar. */
   static IntervalSet firstOf(int rule) {
     return CypherParser._ATN.nextTokens(CypherParser._ATN.ruleToStartState[rule]);
+  }
+
+  /** Removes the {@code CYPHER 5} that a text may start with. */
+  static void dropVersion(List<? extends Token> all) {
+    if (all.size() < 2 || !isVersion(all.get(0), all.get(1))) {
+      return;
+    }
+    if (!all.get(1).getText().equals("5")) {
+      throw Position.of(all.get(1)).unsupported("only CYPHER 5 is supported");
+    }
+    if (all.get(2).getType() == IDENTIFIER && all.get(3).getType() == EQ) {
+      throw Position.of(all.get(2))
+          .unsupported("options after CYPHER 5 are not supported; leave them out");
+    }
+    all.subList(0, 2).clear();
+  }
+
+  static boolean hasVersion(String text) {
+    var lexer = new CypherLexer(CharStreams.fromString(text));
+    return isVersion(lexer.nextToken(), lexer.nextToken());
+  }
+
+  private static boolean isVersion(Token word, Token number) {
+    return word.getText().equalsIgnoreCase("CYPHER") && number.getType() == CypherParser.INTEGER;
+  }
+
+  /** Makes one token of the name of either of APOC's validations, once its bracket has come. */
+  private static void joinValidation(List<CommonToken> all) {
+    int first = all.size() - 6;
+    if (type(all, first + 5) != OPEN
+        || type(all, first) != IDENTIFIER
+        || type(all, first + 1) != CypherParser.DOT) {
+      return;
+    }
+    String name =
+        all.subList(first, first + 5).stream().map(Token::getText).collect(Collectors.joining());
+    boolean isProcedure =
+        name.equals("apoc.util.validate") && type(all, first - 1) == CypherParser.CALL;
+    if (isProcedure || name.equalsIgnoreCase("apoc.util.validatePredicate")) {
+      all.get(first).setText(name);
+      all.get(first).setType(isProcedure ? CypherParser.VALIDATE : IDENTIFIER);
+      all.get(first).setStopIndex(all.get(first + 4).getStopIndex());
+      all.subList(first + 1, first + 5).clear();
+    }
   }
 
   /** FOREACH is a keyword only before a parenthesis. */

@@ -44,6 +44,11 @@ public final class UnsupportedCypher {
         "quantified path patterns repeat one edge and have a vertex on each side, as in (a) ((x)-[:T]->(y) WHERE y.open){1,3} (b); for several edges, join the lengths with UNION");
   }
 
+  static AbreastException writeInExpression(Position position) {
+    return position.unsupported(
+        "EXISTS, COUNT and COLLECT only read; a commit's statement may write inside CALL { }");
+  }
+
   /** The refusal of a type after {@code IS ::} that is not one of the plain ones. */
   public static AbreastException typeTest(Position position) {
     return position.unsupported(

@@ -18,13 +18,14 @@ public final class Words {
   private final List<Token> tokens = new ArrayList<>();
   private int at;
 
-  /** Leaves out a semicolon at the end. */
+  /** Leaves out a version at the start, and a semicolon at the end. */
   public Words(String text) {
     Syntax.requireShort(text);
     CypherLexer lexer = new CypherLexer(CharStreams.fromString(text));
     do {
       tokens.add(Tokenizer.checked((CommonToken) lexer.nextToken()));
     } while (tokens.getLast().getType() != Token.EOF);
+    Tokenizer.dropVersion(tokens);
     if (tokens.size() > 1 && tokens.get(tokens.size() - 2).getType() == CypherLexer.SEMICOLON) {
       tokens.remove(tokens.size() - 2);
     }

@@ -2,8 +2,13 @@ package dev.abreast.cypher.value;
 
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 public final class QueryError extends RuntimeException implements Comparable<QueryError> {
   private static final long serialVersionUID = 1;
   private static final int NO_STAGE = Integer.MAX_VALUE;
+
+  /** A view keeps the error of each failing row. */
+  private static final int MOST_RAISED_CHARS = 200;
+
+  private static final Pattern PLACEHOLDER = Pattern.compile("%[sd]");
 
   private static final Comparator<QueryError> ORDER =
       Comparator.comparingInt((QueryError error) -> error.stage).thenComparing(error -> error.text);
@@ -35,6 +45,34 @@ public final class QueryError extends RuntimeException implements Comparable<Que
   /** Such as "size() needs a list or a string, but got an integer". */
   static QueryError needs(String who, String what, @Nullable Object got) {
     return new QueryError(who + " needs " + what + ", but got " + ValueType.of(got));
+  }
+
+  /**
+   * The error that a query asks for. If {@code values} is a list, its elements take the places of
+   * the message's {@code %s} and {@code %d} in turn.
+   */
+  static QueryError raised(@Nullable Object message, @Nullable Object values) {
+    if (!(message instanceof String text)) {
+      return needs("fail()", "a string", message);
+    }
+    Iterator<?> rest =
+        values instanceof List<?> list ? list.iterator() : Collections.emptyIterator();
+    return new QueryError(
+        shortened(
+            PLACEHOLDER
+                .matcher(shortened(text))
+                .replaceAll(place ->
+                    Matcher.quoteReplacement(
+                        rest.hasNext() ? textOf(rest.next()) : place.group()))));
+  }
+
+  private static String textOf(@Nullable Object value) {
+    Object text = value == null ? "null" : Conversions.toText(value);
+    return shortened(String.valueOf(text == null ? ValueType.of(value) : text));
+  }
+
+  private static String shortened(String text) {
+    return Strings.substring(text, 0, MOST_RAISED_CHARS);
   }
 
   /** This error as raised by a clause. One that came out of a subquery keeps its stage. */

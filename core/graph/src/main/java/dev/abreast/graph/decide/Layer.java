@@ -134,13 +134,17 @@ final class Layer implements Source {
   }
 
   private List<VertexEdit> editsOf(String label) {
+    return editsByLabel().getOrDefault(label, List.of());
+  }
+
+  private Map<String, List<VertexEdit>> editsByLabel() {
     if (byLabel == null) {
       byLabel = new HashMap<>();
       for (VertexEdit edit : vertices.values()) {
         fileByLabel(edit, byLabel);
       }
     }
-    return byLabel.getOrDefault(label, List.of());
+    return byLabel;
   }
 
   private static void fileByLabel(VertexEdit edit, Map<String, List<VertexEdit>> lists) {
@@ -521,6 +525,13 @@ final class Layer implements Source {
   @Override
   public long degree(Vertex vertex, long most) {
     return wasDeleted(vertex.id()) ? 0 : base.degree(vertex, most);
+  }
+
+  @Override
+  public Collection<String> firstLabels() {
+    Set<String> labels = new HashSet<>(base.firstLabels());
+    labels.addAll(editsByLabel().keySet());
+    return labels;
   }
 
   @Override

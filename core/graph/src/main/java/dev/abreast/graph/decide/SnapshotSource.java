@@ -22,6 +22,7 @@ import dev.abreast.transaction.Data.Vertex;
 import dev.abreast.transaction.HeapBytes;
 import dev.abreast.transaction.Mark;
 import dev.abreast.transaction.Span;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -282,6 +283,11 @@ final class SnapshotSource implements Source {
       count += 1 + cursor.skipSome();
     }
     return count;
+  }
+
+  @Override
+  public Collection<String> firstLabels() {
+    return labelsInUse().stream().map(Name::text).toList();
   }
 
   @Override

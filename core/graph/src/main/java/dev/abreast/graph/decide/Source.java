@@ -9,6 +9,7 @@ import dev.abreast.transaction.Data.Index;
 import dev.abreast.transaction.Data.Vertex;
 import dev.abreast.transaction.Mark;
 import dev.abreast.transaction.Span;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -64,6 +65,8 @@ interface Source {
   long degree(Vertex vertex, long most);
 
   List<List<String>> uniqueKeysOf(String label);
+
+  Collection<String> firstLabels();
 
   List<String> carriersOf(String label);
 

@@ -43,7 +43,7 @@ final class WritingTckTest {
 
   /** The refusals that a scenario may meet, by words of their messages. */
   private static final List<String> LEFT_OUT =
-      List.of("cannot be removed", "subqueries only read", "1000 variables", "exists; MERGE");
+      List.of("cannot be removed", "COLLECT only read", "1000 variables", "exists; MERGE");
 
   /** Each needs {@code MERGE ()} to find a vertex that has a label, which a stand-in rules out. */
   private static final Pattern MERGES_ANY_LABEL = Pattern.compile("Match8.feature \\[2\\]");
@@ -81,7 +81,7 @@ final class WritingTckTest {
                 entry("cannot be removed", 10),
                 entry("MERGE with no label", 1),
                 entry("1000 variables", 1),
-                entry("subqueries only read", 1),
+                entry("COLLECT only read", 1),
                 entry("its setup: exists; MERGE", 1),
                 entry("a vertex with no id", 4)));
   }
