@@ -20,12 +20,12 @@ public record Pace(
     int writers,
     Duration patience,
     Surge surge) {
-  /** For the window's first {@code seconds}, commits are due {@code factor} times as fast. */
-  public record Surge(double factor, double seconds) {
-    public static final Surge NONE = new Surge(1, 0);
+  /** For {@code seconds}, from the window's second {@code at}, commits are due {@code factor} times as fast. */
+  public record Surge(double factor, double seconds, double at) {
+    public static final Surge NONE = new Surge(1, 0, 0);
 
     public Surge {
-      if (!(factor >= 1 && seconds >= 0 && Double.isFinite(factor * seconds))) {
+      if (!(factor >= 1 && seconds >= 0 && at >= 0 && Double.isFinite(factor * seconds))) {
         throw new IllegalArgumentException(
             "a surge needs a factor of at least 1, and seconds that aren't negative");
       }
@@ -57,7 +57,7 @@ public record Pace(
   /** The seconds from the start until a commit is due, at a fixed rate. */
   double dueSeconds(long number) {
     double steady = number / rate;
-    double inSurge = Math.clamp(steady - warmupSeconds, 0, surge.factor * surge.seconds);
+    double inSurge = Math.clamp(steady - warmupSeconds - surge.at, 0, surge.factor * surge.seconds);
     return steady - inSurge + inSurge / surge.factor;
   }
 

@@ -135,6 +135,13 @@ final class Console implements Link.Owner {
     return true;
   }
 
+  /** Loses its connection, and resumes its group on another. */
+  void reconnect() {
+    if (!lost && link.isUp()) {
+      link.leave("all consoles reconnect");
+    }
+  }
+
   /** Has the next push compared with reads. */
   void auditNextPush() {
     auditNext = true;

@@ -126,6 +126,13 @@ final class ConsoleThread {
                 new Churn(
                     restless, habits.changesPerSecond(), console -> changePanel(console, choices)),
                 new Churn(restless, habits.replacementsPerSecond(), Console::replace)));
+    if (Double.isFinite(habits.reconnectSecond())) {
+      var _ =
+          thread.schedule(
+              () -> consoles.forEach(Console::reconnect),
+              (long) (1000 * habits.reconnectSecond()),
+              TimeUnit.MILLISECONDS);
+    }
   }
 
   private boolean changePanel(Console console, Choices choices) {

@@ -47,7 +47,8 @@ public record Report(
     List<String> violationExamples,
     List<String> lostExamples,
     List<String> reconnectExamples,
-    List<Second> timeline) {
+    List<Second> timeline,
+    List<Stale> stale) {
   private static final double LEAST_SHARE_OF_RATE = 0.99;
 
   /**
@@ -117,6 +118,13 @@ public record Report(
       double freshP99,
       double freshMax,
       double freshFromAckMax) {}
+
+  /**
+   * The time for which consoles were disconnected, refused or over a second behind, in one second.
+   *
+   * @param longestS the longest such time of one console that began in this second
+   */
+  public record Stale(int second, double consoleS, double longestS) {}
 
   /** Why the run counts as failed; empty if it passed. */
   public List<String> problems() {

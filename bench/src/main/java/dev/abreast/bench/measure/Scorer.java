@@ -52,6 +52,7 @@ public final class Scorer {
   private final Series series;
   private final Series fromAckSeries;
   private final Latencies freshFromAck = new Latencies();
+  private final StaleSeconds staleSeconds;
   private final ChurnScore churn;
   private final Map<String, Long> movesByReason = new TreeMap<>();
   private Vitals.Reading hostVitals = new Vitals.Reading(0, 0);
@@ -72,6 +73,7 @@ public final class Scorer {
     outages = new Outages(window);
     series = new Series(window);
     fromAckSeries = new Series(window);
+    staleSeconds = new StaleSeconds(window, tags.size());
     churn = new ChurnScore(window);
     for (Tag tag : tags) {
       Cohort cohort =
@@ -110,10 +112,13 @@ public final class Scorer {
         }
       }
       case Sample.Replaced(int console, long nanos, long waitedNanos) -> {
+        long grace = seats.get(console).turnedAway ? 0 : StaleSeconds.AFTER_NANOS;
+        countStaleSeconds(console, nanos - waitedNanos + grace, nanos);
         seats.get(console).turnedAway = false;
         churn.onReplaced(nanos, waitedNanos);
       }
       case Sample.Changed(int console, long nanos, long waitedNanos) -> {
+        countStaleSeconds(console, nanos - waitedNanos + StaleSeconds.AFTER_NANOS, nanos);
         countStaleness(seats.get(console), NEVER, nanos);
         churn.onChanged(nanos, waitedNanos);
       }
@@ -172,6 +177,10 @@ public final class Scorer {
       emptyPushes += push.first() < 0 ? 1 : 0;
     }
     long due = push.first() < 0 ? Ledger.UNKNOWN : ledger.firstDueIn(push.first(), push.revision());
+    countStaleSeconds(
+        push.console(),
+        due == Ledger.UNKNOWN ? NEVER : due + StaleSeconds.AFTER_NANOS,
+        push.nanos());
     countStaleness(seat, due == Ledger.UNKNOWN ? NEVER : due + STALE_AFTER_NANOS, push.nanos());
     if (due != Ledger.UNKNOWN) {
       countLatency(seat, due, push);
@@ -205,6 +214,15 @@ public final class Scorer {
     }
   }
 
+  /** A resume's {@code first} may lie well before the failure, so that counts from the drop. */
+  private void countStaleSeconds(int console, long overdueNanos, long nanos) {
+    Seat seat = seats.get(console);
+    if (!seat.cohort.equals(slow)) {
+      staleSeconds.add(
+          console, seat.downSinceNanos == NEVER ? overdueNanos : seat.downSinceNanos, nanos);
+    }
+  }
+
   /** The console was stale from {@code overdueNanos}, or from its drop, until {@code nanos}. */
   private void countStaleness(Seat seat, long overdueNanos, long nanos) {
     long from = Math.max(seat.staleCountedToNanos, Math.min(overdueNanos, seat.downSinceNanos));
@@ -226,6 +244,8 @@ public final class Scorer {
    */
   public synchronized Report report(Report.Run run, Vitals.Reading coordinatorVitals) {
     scoreThrough(Long.MAX_VALUE);
+    IntStream.range(0, seats.size())
+        .forEach(console -> countStaleSeconds(console, NEVER, window.to()));
     for (Seat seat : seats) {
       seat.cohort.consoleNanos += window.overlap(seat.joinedNanos, window.to());
       countStaleness(seat, NEVER, window.to());
@@ -270,7 +290,8 @@ public final class Scorer {
         violations.examples(),
         losses.examples(),
         moves.examples(),
-        timeline(commits.series(), commits.shedSeries()));
+        timeline(commits.series(), commits.shedSeries()),
+        staleSeconds.report());
   }
 
   private List<Report.Second> timeline(Series commits, Series shed) {

@@ -83,6 +83,21 @@ class ScorerTest {
   }
 
   @Test
+  void countsTheSecondsInWhichConsolesAreDownOrOverASecondBehind() {
+    commit(101, 2000, false);
+    push(1, 101, 101, 2900);
+    push(0, 101, 101, 4500);
+    push(SLOW, 101, 101, 9000);
+    scorer.accept(
+        List.of(new Sample.Dropped(1, ms(4250), "closed"), new Sample.Lost(0, ms(10_500), "gone")));
+    push(1, 101, 101, 5000);
+
+    assertThat(report().stale().stream().filter(second -> second.consoleS() > 0))
+        .containsExactly(
+            new Report.Stale(2, 1, 1.5), new Report.Stale(3, 1.25, 0.75), new Report.Stale(9, 0.5, 0.5));
+  }
+
+  @Test
   void waitsForAnAnswerThatComesAfterItsPush() {
     ledger.onSent(2);
     ledger.onAccepted(1, ms(2010), false, 102, ms(2012));

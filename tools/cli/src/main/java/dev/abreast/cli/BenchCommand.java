@@ -75,6 +75,12 @@ final class BenchCommand implements Callable<Integer> {
       description = "Seconds of commits before that, left out of the figures (default: 0).")
   private double warmup;
 
+  @Option(
+      names = "--surge-at",
+      paramLabel = "N",
+      description = "The seconds from the end of the warm-up to the surge (default: 0).")
+  private double surgeAt;
+
   /**
    * Saves loading the graph, which was not timed by itself. It is off since a new cluster has no
    * graph. Turn it on to go on where an earlier run ended. See journal/switches.md.
@@ -144,7 +150,7 @@ final class BenchCommand implements Callable<Integer> {
             skipCommits,
             connections,
             options.patience(),
-            new Pace.Surge(surgeFactor, surgeSeconds));
+            new Pace.Surge(surgeFactor, surgeSeconds, surgeAt));
     Bench bench = new Bench(options.target(), options.folder(), pace, System.err::println);
     if (loadOnly) {
       bench.loadGraph();

@@ -117,6 +117,12 @@ final class BenchOptions {
   private double idleShare;
 
   @Option(
+      names = "--reconnect-at",
+      paramLabel = "N",
+      description = "So many seconds after the first commit, every console loses its connection.")
+  private double reconnectSecond = Double.POSITIVE_INFINITY;
+
+  @Option(
       names = "--console-url",
       split = ",",
       paramLabel = "URL",
@@ -207,7 +213,7 @@ final class BenchOptions {
         checks,
         followsHints,
         timeOneIn,
-        new Habits(changes, replacements, idleShare),
+        new Habits(changes, replacements, idleShare, reconnectSecond),
         patience());
   }
 
@@ -230,6 +236,7 @@ final class BenchOptions {
             "--change-panels=" + habits.changesPerSecond(),
             "--replace=" + habits.replacementsPerSecond(),
             "--idle=" + habits.idleShare(),
+            "--reconnect-at=" + reconnectSecond,
             "--checks=" + checks / shares);
     if (patienceSeconds != null) {
       process.command().add("--patience=" + patienceSeconds);
