@@ -1,7 +1,7 @@
 /** @import { Api } from "./api.js" */
 /** @import { Column } from "./table.js" */
 import { byId } from "./dom.js";
-import { stringifyExactly } from "./script.js";
+import { onOneLine, stringifyExactly } from "./script.js";
 import { table } from "./table.js";
 import { count, sentence } from "./text.js";
 
@@ -86,8 +86,7 @@ export function startCosts(api, watch) {
 }
 
 /** @param {Cost} cost */
-const describe = ({ part, query }) =>
-  (part ? "a shared part of " : "") + query.replace(/\s+/g, " ");
+const describe = ({ part, query }) => (part ? "a shared part of " : "") + onOneLine(query);
 
 /**
  * A view's parameters, without the claims that only a token can give.

@@ -105,7 +105,9 @@ async function run(api, first) {
     const revision = status instanceof AbreastError ? -2 : status.revision;
     if (revision !== surveyed.revision && performance.now() - surveyed.atMs > SCHEMA_MS) {
       surveyed = { revision, atMs: performance.now() };
-      void loadSchema();
+      void loadSchema().then((isLoaded) => {
+        if (!isLoaded) surveyed.revision = -1;
+      });
       void queries.renewNotices();
     } else {
       queries.retryNotices();

@@ -130,7 +130,7 @@ function withoutNews(card, isOwn) {
  * @param {Map<string, string>} voterNames
  * @returns {Card[]}
  */
-function cardsOf(status, voterNames) {
+export function cardsOf(status, voterNames) {
   const { voters, worst_replicas } = status.summary;
   const listed = [...voters, ...worst_replicas];
   // What a node says of itself is newer than what it has heard of itself.
@@ -147,16 +147,22 @@ function cardsOf(status, voterNames) {
       `${several(peer.consoles, "console")}, ${several(peer.groups, "group")}`,
     ],
   }));
+  // News of other nodes comes through the leader, so without one their silence says nothing.
+  const hasLeader = peers.some(({ role }) => role === "leader");
+  const health = hasLeader ? "down" : "unknown";
+  /** @type {(role: string, silence: string) => string} */
+  const silentLine = (role, silence) =>
+    `${role}, ${hasLeader ? silence : "no news while there is no leader"}`;
   const silent = silentVoters(status).map((address) => ({
     name: voterNames.get(address) ?? address,
-    health: "down",
-    lines: ["voter, not heard from", ...(voterNames.has(address) ? [address] : [])],
+    health,
+    lines: [silentLine("voter", "not heard from"), ...(voterNames.has(address) ? [address] : [])],
   }));
   const lost = status.lost_replicas.map(({ node, url }) => ({
     name: node,
     url,
-    health: "down",
-    lines: ["replica, no longer heard from"],
+    health,
+    lines: [silentLine("replica", "no longer heard from")],
   }));
   return [...lost, ...silent, ...heard];
 }

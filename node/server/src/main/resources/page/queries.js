@@ -2,7 +2,7 @@
 /** @import { Api } from "./api.js" */
 import { byId, element, showStatus } from "./dom.js";
 import { resultPanel } from "./results.js";
-import { pointAt, toMembers, toParams, withParams } from "./script.js";
+import { onOneLine, pointAt, toMembers, toParams, withParams } from "./script.js";
 import { count, sentence, whyStopped } from "./text.js";
 
 /** @typedef {{ member: string, message: string }} Notice */
@@ -138,7 +138,8 @@ export function startQueries(api) {
         return;
       }
       const before = script.value.trimEnd();
-      if (!before.includes(query)) {
+      const present = Object.values(toMembers(before)).map((one) => onOneLine(one.query ?? ""));
+      if (!present.includes(onOneLine(query))) {
         // On a line of its own, a semicolon can't fall into a comment.
         const end = !before || before.endsWith(";") ? "" : /\/\/.*$/.test(before) ? "\n;" : ";";
         script.value = `${before}${end}${before && "\n\n"}${query.replace(/;?\s*$/, ";")}`;

@@ -6,8 +6,9 @@ import { count, literal, several } from "./text.js";
 const SHOWN_ROWS = 200;
 const SHOWN_CHARS = 2000;
 
-/** A string like this is shown in quotes, so that the id "2" is not taken for the id 2. */
+/** A string like this is shown in quotes, so that the id "2" is not taken for the id 2, nor " " for "". */
 const LIKE_ANOTHER_TYPE = [
+  /^\s*$/,
   /^\s*(null|true|false|NaN|-?Infinity|-?\d+(\.\d+)?([eE][+-]?\d+)?)\s*$/,
   /^\s*(["[{]|\(:|point\()/,
   /^\s*([-+]?\d{4,}-\d\d-\d\d(T\S+)?|\d\d:\d\d\S*|PT?-?\d[-\d.YMWDTHS]*[YMWDHS])\s*$/,

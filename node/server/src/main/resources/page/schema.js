@@ -12,7 +12,8 @@ const MOST_COLUMNS = 8;
 const MOST_ENDS = 4;
 
 /**
- * Lists the graph's labels, types and properties, and returns the function that loads them.
+ * Lists the graph's labels, types and properties, and returns the function that loads them and
+ * says whether it could.
  * @param {Api} api
  * @param {(query: string) => void} watch
  */
@@ -45,8 +46,10 @@ export function startSchema(api, watch) {
     try {
       schema = await api.ask("v1/schema");
       show();
+      return true;
     } catch (failure) {
       note.textContent = sentence(failure);
+      return false;
     }
   };
 }

@@ -30,6 +30,16 @@ export function toMembers(script, params = {}) {
 }
 
 /**
+ * A query on one line. It has no comments, since one with `//` would seem to take in all the rest.
+ * @param {string} query
+ */
+export const onOneLine = (query) =>
+  query
+    .replace(PARAMETER, (text) => (text.startsWith("/") ? " " : text))
+    .replace(/\s+/g, " ")
+    .replace(/^ |[ ;]+$/g, "");
+
+/**
  * Reads a JSON object. As in Cypher, 2 is an integer and 2.0 a double.
  * @param {string} json
  * @returns {Record<string, Value>}

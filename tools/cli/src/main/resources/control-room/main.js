@@ -32,6 +32,7 @@ let tab = "room";
 let shownRevision = 0;
 let hasStopped = false;
 let kills = 0;
+let nodesDown = 0;
 
 /**
  * @param {string} source the tab whose group this is
@@ -81,8 +82,12 @@ function showTab(name) {
     ?.catch(() => {});
 }
 
-/** @param {string} which a node's name, or "leader" */
-async function kill(which) {
+/**
+ * @param {string} which a node's name, or "leader"
+ * @param {MouseEvent} click the second of a double click would only be refused
+ */
+async function kill(which, click) {
+  if (click.detail > 1) return;
   // If the demo has stopped, the next poll says so.
   const answer = await fetch(`kill?${which}`, { method: "POST" }).catch(() => null);
   if (answer) notifyOfOutage(await answer.text());
@@ -105,7 +110,8 @@ const showNodes = keyedList(
         if (link.textContent !== name) {
           Object.assign(link, { textContent: name, href: url, target: "_blank" });
           link.title = `Open the page of ${name}`;
-          Object.assign(button, { ariaLabel: `Kill ${name}`, onclick: () => kill(name) });
+          button.ariaLabel = `Kill ${name}`;
+          button.onclick = (click) => kill(name, click);
         }
         detail.textContent =
           url === (tab === "own" ? ownClient : client).node ? `${doing} · serves you` : doing;
@@ -122,11 +128,13 @@ async function pollNodes() {
   hasStopped = !nodes;
   // An answer from before a kill doesn't show that its node is back.
   if (known === kills && nodes?.every(({ ready }) => ready)) endOutage();
-  if (nodes?.some(({ ready }) => !ready)) beginOutage();
+  const down = nodes?.filter(({ role }) => role === "down").length ?? 0;
+  if (nodes?.some(({ ready }) => !ready)) beginOutage(down > nodesDown);
+  nodesDown = down;
   setTimeout(pollNodes, POLL_MS);
 }
 
-byId("kill").onclick = () => kill("leader");
+byId("kill").onclick = (click) => kill("leader", click);
 for (const name of TABS) byId(`show-${name}`).onclick = () => showTab(name);
 startSearch(client, (state) => onState("search", state));
 const syncs = new Map([

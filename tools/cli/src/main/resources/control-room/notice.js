@@ -32,9 +32,12 @@ export function endOutage() {
   isAllClear = true;
 }
 
-/** Takes back the news that the last outage is over. */
-export function beginOutage() {
-  if (isAllClear) notifyOfOutage("A node is away.");
+/**
+ * Takes back the news that the last outage is over, or tells of one that another visitor has caused.
+ * @param {boolean} hasJustDied whether a node has
+ */
+export function beginOutage(hasJustDied) {
+  if (isAllClear || (hasJustDied && !afterOutage)) notifyOfOutage("A node is away.");
 }
 
 /**
