@@ -20,7 +20,10 @@ public record Pace(
     int writers,
     Duration patience,
     Surge surge) {
-  /** For {@code seconds}, from the window's second {@code at}, commits are due {@code factor} times as fast. */
+  /**
+   * For {@code seconds}, from the window's second {@code at}, commits are due {@code factor} times
+   * as fast.
+   */
   public record Surge(double factor, double seconds, double at) {
     public static final Surge NONE = new Surge(1, 0, 0);
 

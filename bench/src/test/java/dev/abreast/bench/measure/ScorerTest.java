@@ -94,7 +94,9 @@ class ScorerTest {
 
     assertThat(report().stale().stream().filter(second -> second.consoleS() > 0))
         .containsExactly(
-            new Report.Stale(2, 1, 1.5), new Report.Stale(3, 1.25, 0.75), new Report.Stale(9, 0.5, 0.5));
+            new Report.Stale(2, 1, 1.5),
+            new Report.Stale(3, 1.25, 0.75),
+            new Report.Stale(9, 0.5, 0.5));
   }
 
   @Test

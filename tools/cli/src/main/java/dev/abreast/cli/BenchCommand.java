@@ -59,8 +59,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--surge",
       paramLabel = "SECONDS",
-      description =
-          "Raise the rate for the first measured seconds, and give up commits that are refused.")
+      description = "Raise the rate for so long, and give up commits that are refused.")
   private double surgeSeconds;
 
   @Option(
