@@ -56,8 +56,13 @@ final class Connection implements Link.Listener {
   }
 
   void send(Message message) {
+    send(MessageWriter.encode(message));
+  }
+
+  /** Sends a message that has been encoded once for several links. */
+  void send(byte[][] parts) {
     sentNanos = environment.nanoTime();
-    link.send(MessageWriter.encode(message));
+    link.send(parts);
   }
 
   /**
@@ -65,8 +70,11 @@ final class Connection implements Link.Listener {
    * and its negative once the message has left the link or been dropped.
    */
   void send(Message message, LongConsumer tally) {
+    send(MessageWriter.encode(message), tally);
+  }
+
+  void send(byte[][] parts, LongConsumer tally) {
     sentNanos = environment.nanoTime();
-    byte[][] parts = MessageWriter.encode(message);
     long bytes = Link.length(parts);
     tally.accept(bytes);
     link.send(parts, () -> tally.accept(-bytes));

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The replicas that have turned to this node, and may hold data while no {@link Summary} lists
@@ -19,6 +20,7 @@ final class Newcomers {
 
   private final Environment environment;
   private final Map<Address, Long> keptUntilNanos = new ConcurrentHashMap<>();
+  private final AtomicInteger keepsSinceWalk = new AtomicInteger();
 
   Newcomers(Environment environment) {
     this.environment = environment;
@@ -38,11 +40,15 @@ final class Newcomers {
   }
 
   private void keep(Address replica, long nanos) {
-    forgetOld();
+    // A crowd of replicas searches again and again, so not each search may walk all of them.
+    if (keepsSinceWalk.incrementAndGet() > keptUntilNanos.size() / 2) {
+      forgetOld();
+    }
     keptUntilNanos.put(replica, environment.nanoTime() + nanos);
   }
 
   private void forgetOld() {
+    keepsSinceWalk.set(0);
     long nowNanos = environment.nanoTime();
     keptUntilNanos.values().removeIf(untilNanos -> nowNanos - untilNanos > 0);
   }
