@@ -140,6 +140,29 @@ class WarmUpTest {
     assertThat(Duration.ofSeconds(seconds.get())).isGreaterThan(WarmUp.LONGEST);
   }
 
+  /** This node has two cores, and each reading of its clock takes 5 s. */
+  @Test
+  @Timeout(120)
+  void aNodeWithFewCoresAndNoClientRehearsesOnOnceItIsReady() {
+    var seconds = new AtomicLong();
+    addVertex(1);
+    var endless =
+        new WarmUp(
+            node,
+            engine,
+            traffic,
+            1,
+            Integer.MAX_VALUE,
+            () -> TimeUnit.SECONDS.toNanos(seconds.addAndGet(5)),
+            () -> Long.MAX_VALUE,
+            () -> 0,
+            new CrashMark(folder));
+
+    endless.runIfDue();
+
+    assertThat(seconds.get()).isBetween(45L, 90L);
+  }
+
   private Replication loading(long checkpointBytes, BooleanSupplier isReady) {
     InvocationHandler handler =
         (_, method, arguments) ->
