@@ -118,7 +118,8 @@ export class Watch {
     } else if (message.op === "snapshot" || message.op === "delta") {
       this.#onPush(message);
     } else if (message.op === "lagging") {
-      const cause = message.member === undefined ? "" : `, and waits for "${message.member}"`;
+      const why = message.paced ? "is paced for the cost of" : "waits for";
+      const cause = message.member === undefined ? "" : `, and ${why} "${message.member}"`;
       const reason = `the group is ${message.ms} ms behind the cluster${cause}`;
       this.#lag = { reason, heardAt: performance.now() };
       this.#mark(reason);

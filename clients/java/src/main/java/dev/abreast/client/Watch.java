@@ -288,10 +288,12 @@ final class Watch extends Subscription {
   private @Nullable String staleReason() {
     return lag == null
         ? session.delay.reason()
-        : "the group is "
-            + lag.millis()
-            + " ms behind the cluster"
-            + (lag.member() == null ? "" : ", and waits for \"" + lag.member() + "\"");
+        : "the group is " + lag.millis() + " ms behind the cluster" + causeOf(lag);
+  }
+
+  private static String causeOf(Response.Lagging lag) {
+    String why = lag.isPaced() ? "is paced for the cost of" : "waits for";
+    return lag.member() == null ? "" : ", and %s \"%s\"".formatted(why, lag.member());
   }
 
   @Override

@@ -25,6 +25,7 @@ final class RandomClients {
   private static final int QUERIES_FROM_IDS = 48;
 
   private static final int CONSOLES = 6;
+  static final int LONGEST_GAP_MILLIS = 400;
 
   private static final class Client {
     Screen screen;
@@ -39,6 +40,9 @@ final class RandomClients {
   private final List<Member> queries = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
   private long ids;
+
+  /** Whether some groups ask for a gap between their pushes. */
+  boolean asksForGaps;
 
   /** Few queries, so that groups share views. Some have a part in common. */
   RandomClients(long seed, Supplier<Screen> connect) {
@@ -76,7 +80,9 @@ final class RandomClients {
     if (!screen.isWatching(client.id)) {
       client.id = ++ids;
       client.synced = 0;
-      screen.subscribe(client.id, members(1 + random.nextInt(4)));
+      Map<String, Member> members = members(1 + random.nextInt(4));
+      boolean hasGap = asksForGaps && random.nextInt(3) == 0;
+      screen.subscribe(client.id, members, hasGap ? random.nextInt(LONGEST_GAP_MILLIS) : 0);
       return;
     }
     switch (random.nextInt(12)) {

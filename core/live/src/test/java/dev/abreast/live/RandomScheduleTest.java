@@ -3,6 +3,7 @@ package dev.abreast.live;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.live.terms.FairShare;
 import dev.abreast.live.terms.LiveOptions;
 import dev.abreast.live.terms.LiveStats;
 import dev.abreast.live.upkeep.Views;
@@ -36,6 +37,10 @@ final class RandomScheduleTest {
 
   static LongStream seedsWithRowViews() {
     return Seeds.of(40).map(seed -> ~seed);
+  }
+
+  static LongStream seedsWithPacing() {
+    return Seeds.of(60).map(seed -> seed % 7 < 2 ? ~seed : seed);
   }
 
   static LiveOptions tinyBudgets(Random random) {
@@ -76,15 +81,28 @@ final class RandomScheduleTest {
     run(seed, seed % 2 == 0);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seedsWithPacing")
+  void soTheyDoWhileGroupsArePaced(long seed) {
+    run(seed, seed % 2 == 0, true);
+  }
+
   private static void run(long seed, boolean quickWorkers) {
+    run(seed, quickWorkers, false);
+  }
+
+  private static void run(long seed, boolean quickWorkers, boolean isPaced) {
+    FairShare fairShare = isPaced ? FairShare.small(seed) : FairShare.DEFAULT;
     var random = new Random(seed * 0x9E3779B97F4A7C15L);
     var history = new GraphOptions(random.nextInt(4) == 0 ? 500 : 60_000, 1 << 30);
-    try (var node = new TestNode(random, tinyBudgets(random), history)) {
+    try (var node = new TestNode(random, tinyBudgets(random).withFairShare(fairShare), history)) {
       var commits =
           seed % 3 == 0
               ? new RandomCommits(seed, true).withSeveralLabels()
               : new RandomCommits(seed);
       var clients = new RandomClients(seed, node::connect);
+      clients.asksForGaps = isPaced;
+      node.engine.context.forcedLevel = isPaced ? 0.25 * (1 << Math.floorMod(seed, 4)) : 0;
       node.apply(commits.population(node.wallMillis));
       int pace = 1 << random.nextInt(1, 7);
 
@@ -96,6 +114,9 @@ final class RandomScheduleTest {
       node.threads.pools().forEach(pool -> pool.paused = false);
       clients.unstall();
       node.settle();
+      if (isPaced) {
+        awaitEndOfPacing(node);
+      }
       clients.checkUpToDate(node.history);
       node.pass(100);
       long notices = node.engine.stats().laggingNotices();
@@ -118,6 +139,15 @@ final class RandomScheduleTest {
     } catch (AssertionError e) {
       throw new AssertionError("replay with -Dseed=" + seed + " -Dseeds=1", e);
     }
+  }
+
+  private static void awaitEndOfPacing(TestNode node) {
+    node.engine.context.forcedLevel = 0;
+    for (int seconds = 0; seconds == 0 || node.engine.stats().groupsPaced() > 0; seconds++) {
+      assertThat(seconds).as("seconds of pacing").isLessThan(15);
+      node.pass(1000);
+    }
+    node.pass(3 * RandomClients.LONGEST_GAP_MILLIS);
   }
 
   private static void disturb(

@@ -12,6 +12,7 @@ import dev.abreast.live.console.Console;
 import dev.abreast.live.console.Lane;
 import dev.abreast.live.console.Outlet;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
 import dev.abreast.model.Rows;
 import dev.abreast.protocol.Protocol;
@@ -66,6 +67,13 @@ final class Screen implements Outlet {
 
   void subscribe(long id, Map<String, Member> members) {
     send(new Request.Subscribe(id, members));
+  }
+
+  void subscribe(long id, Map<String, Member> members, long gapMillis) {
+    long none = Protocol.NONE;
+    send(
+        new Request.Subscribe(
+            id, members, none, none, none, null, Freshness.DEFAULT_WAIT_MILLIS, gapMillis));
   }
 
   void resume(long id, State held) {

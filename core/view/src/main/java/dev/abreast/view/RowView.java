@@ -276,6 +276,18 @@ final class RowView implements View {
   }
 
   @Override
+  public void forgetState() {
+    if (rows == null) {
+      operators().forgetState();
+    } else {
+      rows.close();
+      earlierWork += rows.work();
+      rows = new RowState(requireNonNull(rowPlanning.plan), key.arguments, watches);
+      source = null;
+    }
+  }
+
+  @Override
   public void close() {
     if (rows != null) {
       rows.close();

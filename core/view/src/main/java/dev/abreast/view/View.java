@@ -121,6 +121,9 @@ public interface View {
   /** An estimate of the state held. */
   long memoryBytes();
 
+  /** Ends every watch, but keeps its result. Its next advance must start over. */
+  void forgetState();
+
   /** Ends every watch. It may be called during an advance, and doesn't read the graph. */
   void close();
 }

@@ -182,6 +182,7 @@ final class Metrics {
             "Groups that wait for their first evaluation",
             live.groupsStarting()),
         gauge("views", "Distinct views", live.views()),
+        gauge("groups_paced", "Groups that wait between pushes for their cost", live.groupsPaced()),
         gauge("views_away", "Views that a worker or the slow lane holds", live.viewsAway()),
         gauge("watches", "Keys that views wait on", live.watches()),
         gauge("view_bytes", "Estimated memory of views and reads", live.memoryBytes()),
@@ -189,6 +190,7 @@ final class Metrics {
         counter("batches", "Runs of revisions routed to views", live.batches()),
         counter("advances", "Times that a view was brought forward", live.advances()),
         counter("slow_advances", "Advances that moved to the slow lane", live.slowAdvances()),
+        counter("polls", "Advances that ran from nothing for one push", live.polls()),
         counter("routed_events", "Changes looked up in the watch index", live.routing().events()),
         counter(
             "routed_candidates", "Watches that those changes came to", live.routing().candidates()),

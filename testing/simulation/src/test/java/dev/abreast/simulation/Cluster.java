@@ -39,6 +39,7 @@ final class Cluster implements Recorder, AutoCloseable {
 
   final SimNetwork network;
   final Settings settings;
+  boolean forcesPacing;
   final Verdict verdict = new Verdict(this::trace);
   final NaiveModel model = new NaiveModel();
   final Replay replay = Replay.ofLog(verdict, model);
@@ -57,6 +58,7 @@ final class Cluster implements Recorder, AutoCloseable {
   Cluster(SimNetwork network, Settings settings) {
     this.network = network;
     this.settings = settings;
+    forcesPacing = settings.forcesPacing();
     onProposed(CommitCodec.ownEmptyCommit(), Commit.of());
     voters = IntStream.range(0, settings.voters()).mapToObj(Cluster::address).toList();
     raft = new SimRaft(network, voters, this::onEntry);

@@ -71,6 +71,7 @@ final class Simulation {
     }
     cluster.run(random.nextInt(FaultInjector.LONGEST_MILLIS));
     workload.stop();
+    cluster.forcesPacing = false;
     cluster.run(FaultInjector.LONGEST_MILLIS);
     cluster.trace("healed");
     awaitNodes();

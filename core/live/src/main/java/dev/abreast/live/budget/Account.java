@@ -38,6 +38,9 @@ public final class Account {
   /** Those of its groups that are behind. */
   final AtomicInteger lateGroups = new AtomicInteger();
 
+  /** The coordinator's own: when the debts that its ended groups have left will have been paid. */
+  public double paidAt = Double.NEGATIVE_INFINITY;
+
   /** The coordinator's own: recent work, which halves as time passes. */
   private long work;
 

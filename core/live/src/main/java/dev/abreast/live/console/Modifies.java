@@ -154,7 +154,8 @@ final class Modifies {
   private void tryOut(Proposal proposal, Roster set) {
     Roster members = requireNonNull(subscription.cursor()).needsSnapshot() ? proposal.next : set;
     trial =
-        new Trial(proposal, members, new Mailbox<>(lane.post, subscription, context.nowMillis()));
+        new Trial(
+            proposal, members, new Mailbox<>(lane.post, subscription, context.nowMillis(), 0));
     lane.services.coordinator.open(members, subscription.console.account, trial.mailbox);
   }
 

@@ -1,7 +1,6 @@
 package dev.abreast.live.console;
 
 import dev.abreast.live.terms.Host;
-import dev.abreast.protocol.Response;
 
 /**
  * Tells the console of one group that lags, about once a second. A group makes one when it first
@@ -77,7 +76,7 @@ final class Notices {
     urgentMillis = Long.MAX_VALUE;
     console.onNotice();
     lane.services.context.counters.laggingNotices.increment();
-    console.send(new Response.Lagging(group.id, lagMillis, group.slowMember()));
+    console.send(group.notice(lagMillis));
   }
 
   /** The group has caught up, so its console may take it for live. */

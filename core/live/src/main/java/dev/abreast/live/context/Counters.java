@@ -1,8 +1,11 @@
 package dev.abreast.live.context;
 
 import dev.abreast.live.budget.LateGroups;
+import dev.abreast.live.budget.PushDelays;
 import dev.abreast.live.terms.LiveStats;
 import dev.abreast.view.watch.Router;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -10,6 +13,8 @@ import java.util.concurrent.atomic.LongAdder;
 public final class Counters {
   public final AtomicInteger groups = new AtomicInteger();
   public final AtomicInteger groupsStarting = new AtomicInteger();
+  public final AtomicInteger groupsPaced = new AtomicInteger();
+  public final PushDelays pushDelays = new PushDelays();
   public final LateGroups groupsBehind = new LateGroups();
   public final AtomicInteger views = new AtomicInteger();
   public final AtomicInteger viewsAway = new AtomicInteger();
@@ -18,6 +23,7 @@ public final class Counters {
   public final LongAdder batches = new LongAdder();
   public final LongAdder advances = new LongAdder();
   public final LongAdder slowAdvances = new LongAdder();
+  public final LongAdder polls = new LongAdder();
   public final LongAdder snapshots = new LongAdder();
   public final LongAdder deltas = new LongAdder();
   public final LongAdder pushedBytes = new LongAdder();
@@ -25,8 +31,14 @@ public final class Counters {
   public final LongAdder resyncs = new LongAdder();
   public final LongAdder laggingNotices = new LongAdder();
 
+  /** The work that the median group has lately cost in a millisecond. */
+  public volatile double medianCost;
+
   /** The CPU time that views have taken for their first results. */
   public final LongAdder startingNanos = new LongAdder();
+
+  /** The routers' samples of sifting, which the coordinator takes in each turn. */
+  public final Queue<int[]> sifting = new ConcurrentLinkedQueue<>();
 
   private final LongAdder events = new LongAdder();
   private final LongAdder candidates = new LongAdder();
@@ -41,6 +53,10 @@ public final class Counters {
     candidates.add(router.probe.candidates);
     sifts.add(router.probe.sifts);
     relayed.add(router.edgesWalked);
+    if (!router.probe.sample.isEmpty()) {
+      sifting.add(router.probe.sample.toIntArray());
+      router.probe.sample.clear();
+    }
     router.probe.candidates = 0;
     router.probe.sifts = 0;
     router.edgesWalked = 0;
@@ -50,6 +66,7 @@ public final class Counters {
     return new LiveStats(
         groups.get(),
         groupsStarting.get(),
+        groupsPaced.get(),
         views.get(),
         viewsAway.get(),
         watches.sum(),
@@ -58,6 +75,7 @@ public final class Counters {
         batches.sum(),
         advances.sum(),
         slowAdvances.sum(),
+        polls.sum(),
         snapshots.sum(),
         deltas.sum(),
         pushedBytes.sum(),

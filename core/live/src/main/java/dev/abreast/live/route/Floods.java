@@ -16,7 +16,8 @@ import java.util.function.IntToLongFunction;
  * <p>A view that many of the events concern soon has no room for them, and starts over. From then
  * on they need not come to its watches, so such a key is thinned each time its costly events have
  * grown by half. A view whose sieve holds the events back goes on following, unless the batch is a
- * flood and starting over is not much dearer than the sifting has been.
+ * flood and starting over is not much dearer than the sifting has been. Past the {@link TimeLimit},
+ * the dear views start over whatever that takes.
  */
 final class Floods {
   private static final int FIRST_REVIEW = 8;
@@ -34,6 +35,7 @@ final class Floods {
   private final Watchers views;
   private final IntToLongFunction workToStartOver;
   private final Excess excess;
+  private final TimeLimit timeLimit;
 
   private final Long2ObjectOpenHashMap<Costly> byKey = new Long2ObjectOpenHashMap<>(0);
 
@@ -48,6 +50,7 @@ final class Floods {
   private final class Survey implements Router.Surveyor {
     final Int2IntOpenHashMap watchesByView = new Int2IntOpenHashMap();
     final IntLinkedOpenHashSet toLose = new IntLinkedOpenHashSet();
+    final IntLinkedOpenHashSet dear = new IntLinkedOpenHashSet();
     private final long events;
     long useful;
     long useless;
@@ -63,6 +66,9 @@ final class Floods {
         return;
       }
       useful++;
+      if (timeLimit.isDear(events / sharers)) {
+        dear.add(id);
+      }
       if (watchesByView.addTo(id, 1) >= FEW_WATCHES) {
         toLose.remove(id);
       } else if (excess.callsForStartingOver(events / sharers, workToStartOver.applyAsLong(id))) {
@@ -76,7 +82,9 @@ final class Floods {
       int mostCopied,
       Watchers views,
       IntToLongFunction workToStartOver,
-      Excess excess) {
+      Excess excess,
+      TimeLimit timeLimit) {
+    this.timeLimit = timeLimit;
     this.watches = watches;
     this.views = views;
     this.workToStartOver = workToStartOver;
@@ -102,6 +110,9 @@ final class Floods {
   }
 
   private void review(long key, long mask, Survey survey) {
+    if (timeLimit.callsForDropping(survey.dear)) {
+      survey.toLose.addAll(survey.dear);
+    }
     survey.toLose.forEach(views::lose);
     boolean hasWaste = LEAST_WASTE * (survey.useless + survey.toLose.size()) > survey.useful;
     if (hasWaste

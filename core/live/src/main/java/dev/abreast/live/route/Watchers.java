@@ -20,6 +20,9 @@ public interface Watchers {
   /** If not, it is going to be evaluated from nothing, and has no use for changes. */
   boolean listens(int id);
 
+  /** How many groups hold the view. */
+  int groupsOf(int id);
+
   /** An estimate, for the graph when it had this size, or 0 if the view does not listen. */
   long workToStartOver(int id, Snapshot graph, long graphSize);
 

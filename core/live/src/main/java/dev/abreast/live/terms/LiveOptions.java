@@ -11,9 +11,21 @@ import dev.abreast.view.operator.Tuning;
  * @param memberMemoryBytes a member that holds more ends with {@code too_expensive}
  * @param memberWork a member that needs more for one evaluation ends with {@code too_expensive}
  * @param pacing how work is divided between threads, which never changes an answer
+ * @param fairShare when dear groups have to wait
  */
 public record LiveOptions(
-    int maxGroups, long memoryBytes, long memberMemoryBytes, long memberWork, Pacing pacing) {
+    int maxGroups,
+    long memoryBytes,
+    long memberMemoryBytes,
+    long memberWork,
+    Pacing pacing,
+    FairShare fairShare) {
+
+  /** With the usual shares. */
+  public LiveOptions(
+      int maxGroups, long memoryBytes, long memberMemoryBytes, long memberWork, Pacing pacing) {
+    this(maxGroups, memoryBytes, memberMemoryBytes, memberWork, pacing, FairShare.DEFAULT);
+  }
 
   /** The defaults for a Java heap of this size. */
   public static LiveOptions forHeap(long heapBytes) {
@@ -21,11 +33,15 @@ public record LiveOptions(
   }
 
   public LiveOptions withMaxGroups(int groups) {
-    return new LiveOptions(groups, memoryBytes, memberMemoryBytes, memberWork, pacing);
+    return new LiveOptions(groups, memoryBytes, memberMemoryBytes, memberWork, pacing, fairShare);
   }
 
   public LiveOptions withPacing(Pacing other) {
-    return new LiveOptions(maxGroups, memoryBytes, memberMemoryBytes, memberWork, other);
+    return new LiveOptions(maxGroups, memoryBytes, memberMemoryBytes, memberWork, other, fairShare);
+  }
+
+  public LiveOptions withFairShare(FairShare other) {
+    return new LiveOptions(maxGroups, memoryBytes, memberMemoryBytes, memberWork, pacing, other);
   }
 
   /**

@@ -5,6 +5,7 @@ package dev.abreast.live.terms;
  *
  * @param groups open groups
  * @param groupsStarting groups that wait for their first evaluation
+ * @param groupsPaced groups that wait between pushes, because they cost more than their share
  * @param views distinct views, including those that outlive their last group
  * @param viewsAway views that a worker or the slow lane holds
  * @param watches entries of the watch index
@@ -13,6 +14,7 @@ package dev.abreast.live.terms;
  * @param batches runs of revisions routed to views
  * @param advances times that a view was brought to a newer revision
  * @param slowAdvances those of them that passed their budget and moved to the slow lane
+ * @param polls those of them that ran from nothing for one cut, and made no watches
  * @param snapshots snapshots sent
  * @param deltas deltas sent, empty ones included
  * @param pushedBytes the size of both
@@ -25,6 +27,7 @@ package dev.abreast.live.terms;
 public record LiveStats(
     long groups,
     long groupsStarting,
+    long groupsPaced,
     long views,
     long viewsAway,
     long watches,
@@ -33,6 +36,7 @@ public record LiveStats(
     long batches,
     long advances,
     long slowAdvances,
+    long polls,
     long snapshots,
     long deltas,
     long pushedBytes,

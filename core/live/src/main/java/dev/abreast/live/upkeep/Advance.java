@@ -48,7 +48,18 @@ final class Advance extends Latecomer {
     ENDED
   }
 
+  /** How the {@link Pacer} counts it while another thread has it. */
+  enum PacedAs {
+    NOT_PACED,
+    BRIEF,
+    LONG
+  }
+
   final SharedView shared;
+  PacedAs pacedAs = PacedAs.NOT_PACED;
+
+  /** Whether it makes no watches, so that the view is known at this one revision. */
+  private final boolean isPoll;
 
   final Map<ViewKey, Result> parts;
 
@@ -111,8 +122,11 @@ final class Advance extends Latecomer {
       @Nullable Snapshot from,
       Snapshot to,
       @Nullable Inbox touches,
-      Map<ViewKey, Result> parts) {
+      Map<ViewKey, Result> parts,
+      boolean isPoll) {
     super(to);
+    this.isPoll = isPoll;
+    lostTrack = isPoll;
     this.shared = shared;
     this.from = from;
 
@@ -269,6 +283,7 @@ final class Advance extends Latecomer {
   }
 
   private void begin(View view) {
+    runner.setMakesWatches(!isPoll);
     if (touches != null) {
       touches.tell(view);
     }

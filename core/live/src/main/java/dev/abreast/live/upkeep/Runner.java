@@ -48,6 +48,7 @@ final class Runner implements Watches {
   private @Nullable Account standIn;
 
   private volatile @Nullable View view;
+  private boolean makesWatches = true;
   private long memberBytes;
   private long watches;
   private int sieves;
@@ -95,10 +96,30 @@ final class Runner implements Watches {
     return known;
   }
 
+  /** If not, none of the view's watches, sieves and relays reach the index. */
+  boolean makesWatches() {
+    return makesWatches;
+  }
+
+  /** After a change, the view must start over. */
+  void setMakesWatches(boolean makes) {
+    if (makes != makesWatches) {
+      View known = view;
+      if (known != null) {
+        known.forgetState();
+        updateIndex();
+        countWatches();
+      }
+      makesWatches = makes;
+    }
+  }
+
   @Override
   public void watch(long key, long mask, int sieve) {
-    watches++;
-    newWatches = append(newWatches, key, mask, sieve);
+    if (makesWatches) {
+      watches++;
+      newWatches = append(newWatches, key, mask, sieve);
+    }
   }
 
   private static LongArrayList append(
@@ -115,6 +136,9 @@ final class Runner implements Watches {
 
   @Override
   public void unwatch(long key, long mask, int sieve) {
+    if (!makesWatches) {
+      return;
+    }
     watches--;
     endedWatches = append(endedWatches, key, mask, sieve);
     if (endedWatches.size() >= WatchIndex.STRIDE * MOST_ENDED) {
@@ -124,12 +148,18 @@ final class Runner implements Watches {
 
   @Override
   public int hold(Sieve sieve) {
+    if (!makesWatches) {
+      return NO_SIEVE;
+    }
     sieves++;
     return context.watches.sieves.hold(sieve);
   }
 
   @Override
   public void release(int sieve) {
+    if (!makesWatches) {
+      return;
+    }
     sieves--;
     releasedSieves = releasedSieves == null ? new IntArrayList() : releasedSieves;
     releasedSieves.add(sieve);
@@ -137,6 +167,9 @@ final class Runner implements Watches {
 
   @Override
   public void relay(Relay relay, long mask, boolean on) {
+    if (!makesWatches) {
+      return;
+    }
     context.watches.interest.relay(relay, mask, on);
     if (on) {
       lateThrough = context.routingThrough.get();

@@ -12,8 +12,10 @@ final class Touches implements Watchers {
   private final Backlog backlog;
   private final Deferrals deferrals;
   private final Frontier frontier;
+  private final Polling polling;
 
-  Touches(Views views, Backlog backlog, Deferrals deferrals, Frontier frontier) {
+  Touches(Views views, Backlog backlog, Deferrals deferrals, Frontier frontier, Polling polling) {
+    this.polling = polling;
     this.views = views;
     this.backlog = backlog;
     this.deferrals = deferrals;
@@ -26,6 +28,9 @@ final class Touches implements Watchers {
     if (view != null && view.keepsChanges()) {
       backlog.touch(view, revision);
       backlog.addChange(view, key, mask, detail, revision);
+      if (view.isParked) {
+        polling.afterChange(view);
+      }
     }
   }
 
@@ -63,6 +68,12 @@ final class Touches implements Watchers {
   public boolean listens(int id) {
     SharedView view = views.byId(id);
     return view != null && view.keepsChanges();
+  }
+
+  @Override
+  public int groupsOf(int id) {
+    SharedView view = views.byId(id);
+    return view == null ? 0 : view.groups.size();
   }
 
   @Override
