@@ -12,7 +12,8 @@ final class RowTunings {
     int relayedEdges = List.of(1000, 0, 1000, 2, 3).get(Math.floorMod(seed, 5));
     int drivers = List.of(1000, 1000, 4, 1000, 1000, 12).get(Math.floorMod(seed / 2, 6));
     double driverDegree = List.of(0.0, 0.0, 1.5, 0.0, 2.0, 0.0, 1000.0).get(Math.floorMod(seed, 7));
+    int hubEdges = seed % 3 == 0 ? 1024 : 1;
     return new Tuning(
-        1, 2, 8, 1, 1024, relayedEdges, 1000, 1000, 0, 1000, 3, 0, drivers, driverDegree);
+        1, 2, 8, 1, hubEdges, relayedEdges, 1000, 1000, 0, 1000, 3, 0, drivers, driverDegree);
   }
 }

@@ -27,6 +27,9 @@ final class RowViewTest {
   private static final String MINE = "MATCH (me:Desk {id: 1})-[:OWNS]->(l:Load)-[:TO]->(d:Depot) ";
   private static final String LIST = MINE + "RETURN l.id, l.kg, d.name ORDER BY l.kg DESC";
 
+  /** Its key is computed, so a page of it keeps all rows. */
+  private static final String UNBOUNDED = MINE + "RETURN l.id, l.kg, d.name ORDER BY l.kg + 1 DESC";
+
   private final Graph graph = new Graph();
   private final Planner planner = new Planner(ViewLimits.DEFAULT, Tuning.DEFAULT, new Interest());
   private final List<Watched> views = new ArrayList<>();
@@ -50,7 +53,7 @@ final class RowViewTest {
   @ValueSource(
       strings = {
         LIST,
-        LIST + " LIMIT 5",
+        UNBOUNDED + " LIMIT 5",
         MINE + "RETURN l.id % 50 AS k, sum(l.kg * d.fee), max(l.kg)",
         MINE + "WITH l, max(d.fee) AS fee RETURN l.kg + fee AS cost ORDER BY cost"
       })
@@ -98,9 +101,9 @@ final class RowViewTest {
   @Test
   void aHubIsKnownBeforeAnyOfItsDriversIsRead() {
     addLoads(1, 100_000, 3000);
-    Watched watched = watch(LIST + " LIMIT 5");
+    Watched watched = watch(UNBOUNDED + " LIMIT 5");
     var operators = new Planner(ViewLimits.DEFAULT);
-    var alone = new Watched(operators, operators.key(new Member(LIST + " LIMIT 5")), graph);
+    var alone = new Watched(operators, operators.key(new Member(UNBOUNDED + " LIMIT 5")), graph);
     views.add(alone);
     check(watched);
     var _ = alone.catchUp();
@@ -148,7 +151,7 @@ final class RowViewTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {LIST + " LIMIT 1", MINE + "WHERE l.kg > 5000 + d.fee RETURN l.id"})
+  @ValueSource(strings = {UNBOUNDED + " LIMIT 1", MINE + "WHERE l.kg > 5000 + d.fee RETURN l.id"})
   void aViewThatIsAlwaysConcernedInVainGoesToTheOperators(String query) {
     Watched watched = watch(query);
     for (int i = 0; i < 400; i++) {

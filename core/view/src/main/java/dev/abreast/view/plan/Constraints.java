@@ -11,13 +11,13 @@ import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Scalar;
 import dev.abreast.view.operator.lookup.LookupStep;
 import dev.abreast.view.operator.lookup.Nearness;
+import dev.abreast.view.operator.walk.Comparison;
 import dev.abreast.view.operator.walk.Constraint;
 import dev.abreast.view.operator.walk.Position;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Measure;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -25,14 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds what a condition says about where the element of one lookup must lie. */
 final class Constraints {
-  private static final Map<BinaryOperator, BinaryOperator> MIRRORED =
-      Map.of(
-          BinaryOperator.EQUAL, BinaryOperator.EQUAL,
-          BinaryOperator.LESS, BinaryOperator.GREATER,
-          BinaryOperator.LESS_OR_EQUAL, BinaryOperator.GREATER_OR_EQUAL,
-          BinaryOperator.GREATER, BinaryOperator.LESS,
-          BinaryOperator.GREATER_OR_EQUAL, BinaryOperator.LESS_OR_EQUAL);
-
   private final LookupStep lookup;
   private final Flow flow;
 
@@ -56,12 +48,8 @@ final class Constraints {
     }
     return switch (condition) {
       case Expr.Binary(var operator, var left, var right) -> {
-        BinaryOperator mirrored = MIRRORED.get(operator);
-        boolean fits =
-            mirrored != null
-                || operator == BinaryOperator.IN
-                || operator == BinaryOperator.STARTS_WITH;
-        Constraint direct = fits ? compare(left, operator, right) : null;
+        BinaryOperator mirrored = Comparison.mirrored(operator);
+        Constraint direct = Comparison.fits(operator) ? compare(left, operator, right) : null;
         yield direct != null || mirrored == null ? direct : compare(right, mirrored, left);
       }
       case Expr.Call(var function, var arguments) when function == ScalarFunction.WITHIN_BOX -> {

@@ -299,7 +299,7 @@ final class MatchPlanner {
         new Steps.Test(frame -> {
           var driver = new FoundVertex(frame, frame.tag, vertices);
           frame.slots[slot] = driver;
-          return driver.isThere();
+          return driver.isThere() && frame.admits(driver);
         }));
     var back = new HopStep(hop, !isFromLeft, slot, source, lists, null, rivalsOf(hop));
     scope.declareEdge(hop.edge(), lists, back);

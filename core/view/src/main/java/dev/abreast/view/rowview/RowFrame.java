@@ -64,6 +64,11 @@ final class RowFrame implements GraphReader, AutoCloseable {
   /** For the tail: which of them. */
   @Nullable IntArrayList chosen;
 
+  /** For a narrowed view: its ranking and its bound. */
+  private @Nullable DriverRanking ranking;
+
+  private long bound;
+
   long work;
   private long mostWork;
 
@@ -85,6 +90,17 @@ final class RowFrame implements GraphReader, AutoCloseable {
     fixedReads.clear();
     rows.clear();
     mostWork = plan.limits.unitWork();
+  }
+
+  /** Has units drop the drivers that fail their gates, or rank after a bound. */
+  void narrow(long to) {
+    ranking = plan.ranking;
+    bound = to;
+  }
+
+  boolean admits(FoundVertex driver) {
+    return ranking == null
+        || (ranking.passesGates(this, driver) && ranking.rank(this, driver) <= bound);
   }
 
   /** Runs a part of the plan, which may take so much work. */

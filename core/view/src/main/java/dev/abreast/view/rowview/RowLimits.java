@@ -13,8 +13,11 @@ import dev.abreast.view.terms.ViewLimits;
  * @param work the work of one advance
  * @param bytes its state
  * @param rows the rows of its result
+ * @param spareRows as in {@link Tuning}, and so is {@code hubEdges}
  */
-record RowLimits(int drivers, int unitWork, int work, int bytes, int rows) {
+record RowLimits(
+    int drivers, int unitWork, int work, int bytes, int rows, int spareRows, int hubEdges) {
+  private static final int CANDIDATES_A_DRIVER = 16;
   private static final int UNIT_WORK_A_DRIVER = 2;
   private static final int WORK_A_DRIVER = 64;
   private static final int BYTES_A_DRIVER = 256;
@@ -30,6 +33,13 @@ record RowLimits(int drivers, int unitWork, int work, int bytes, int rows) {
         (int) Math.min(atOnce, LEAST_UNIT_WORK + (long) UNIT_WORK_A_DRIVER * drivers),
         (int) Math.min(atOnce, (long) WORK_A_DRIVER * drivers),
         (int) Math.min(limits.memoryBytes() / 2, (long) BYTES_A_DRIVER * drivers),
-        limits.rows());
+        limits.rows(),
+        tuning.spareRows(),
+        tuning.hubEdges());
+  }
+
+  /** How many drivers a narrowed view may rank when it starts over. */
+  int candidates() {
+    return CANDIDATES_A_DRIVER * drivers;
   }
 }

@@ -138,6 +138,10 @@ public final class RowList {
       index.clear();
     }
 
+    int size() {
+      return index.size() / 2;
+    }
+
     /** Ends the row whose values have been written to {@link #bytes}. */
     void endRow(int tag) {
       index.add(tag);

@@ -66,6 +66,9 @@ public final class RowPlan {
   // The rest is set while it is made.
   @Nullable Totals totals;
 
+  /** Null unless its views may be narrowed. */
+  @Nullable DriverRanking ranking;
+
   /** The parameters that the head or the units read. */
   BitSet earlyParameters = new BitSet();
 
@@ -152,6 +155,7 @@ public final class RowPlan {
   /** Whether another plan of the same query walks and watches the same. */
   public boolean isAlike(RowPlan other) {
     return moves.equals(other.moves)
+        && (ranking == null) == (other.ranking == null)
         && unseen.size() == other.unseen.size()
         && List.of(relays).equals(List.of(other.relays))
         && (totals == null
@@ -163,7 +167,8 @@ public final class RowPlan {
   public String explanation() {
     return driverName == null
         ? "while it is small, a change evaluates all its rows again instead\n"
-        : "while it is small, a change evaluates the rows of one "
+        : (ranking == null ? "while it is small" : "while its first rows are found among few")
+            + ", a change evaluates the rows of one "
             + driverName
             + " again instead\n";
   }

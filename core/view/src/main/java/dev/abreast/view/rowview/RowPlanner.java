@@ -80,7 +80,19 @@ final class RowPlanner {
   /** The slots by which the tail may be run for some groups alone. */
   private int[] groupKeys = {};
 
-  RowPlanner(Scope scope, Facts facts, RowLimits limits, double driverDegree) {
+  /** Null once the query is known to have no {@link DriverRanking}. */
+  private @Nullable RankingPlanner ranking;
+
+  /** Whether only a narrowed view is likely to stay within the limits. */
+  private boolean expectsManyDrivers;
+
+  RowPlanner(
+      Scope scope,
+      Facts facts,
+      RowLimits limits,
+      double driverDegree,
+      @Nullable RankingPlanner ranking) {
+    this.ranking = ranking;
     this.scope = scope;
     this.facts = facts;
     this.limits = limits;
@@ -96,6 +108,7 @@ final class RowPlanner {
   RowPlan plan(Block tree) {
     List<Clause> clauses = new ArrayList<>(tree.clauses());
     Clause.Slice last = takeLastSlice(clauses, tree.order());
+    ranking = last == null || last.limit() == null || last.order().isEmpty() ? null : ranking;
     clauses.forEach(this::clause);
     HandOver.unless(scope.sites.size() > 1, "nothing to watch");
     Window window = last == null ? Window.ALL : windowOf(last);
@@ -122,7 +135,15 @@ final class RowPlanner {
             order.stream().map(SortKey::order).toArray(Order[]::new),
             Arrays.stream(columns).map(values::indexOf).toArray());
     Step end = Step.link(steps, new Steps.Output(values.toIntArray(), forms, false, new int[0]));
-    return finish(end, layout, window);
+    DriverRanking ranked =
+        ranking == null || driverVariable == null || terms.isInTail()
+            ? null
+            : ranking.finish(
+                tree, scope.binding(driverVariable), keys[0], order.getFirst().order().descends());
+    HandOver.unless(ranked != null || !expectsManyDrivers, "many drivers");
+    RowPlan plan = finish(end, layout, window);
+    plan.ranking = ranked;
+    return plan;
   }
 
   /**
@@ -225,7 +246,8 @@ final class RowPlanner {
 
   void endHead(double fanOut) {
     // Degrees are skewed, so many views stay within the limit where the typical one doesn't.
-    HandOver.unless(rows * fanOut <= MOST_EXPECTED_DRIVERS, "many drivers");
+    expectsManyDrivers = rows * fanOut > MOST_EXPECTED_DRIVERS;
+    HandOver.unless(ranking != null || !expectsManyDrivers, "many drivers");
     headSteps = steps;
     headWidth = scope.width;
     scope.read = new BitSet();
@@ -242,13 +264,18 @@ final class RowPlanner {
 
   /** Adds a condition of a clause that binds these variables. */
   void test(Expr condition, Set<Variable> found, Barrier barrier) {
-    if (driverVariable != null && !terms.isInTail() && depth == 0) {
-      hasTests = true;
-      hasFurtherTests |=
-          !found.contains(driverVariable) || !TermCompiler.isGate(condition, driverVariable);
-    }
     boolean leads = barrier.hidesAny() && barrier.leads(condition);
-    add(new Steps.Test(terms.condition(condition, found, leads)));
+    Term test = terms.condition(condition, found, leads);
+    add(new Steps.Test(test));
+    if (driverVariable != null && !terms.isInTail() && depth == 0) {
+      boolean isGate =
+          found.contains(driverVariable) && TermCompiler.isGate(condition, driverVariable);
+      hasTests = true;
+      hasFurtherTests |= !isGate;
+      if (isGate && ranking != null) {
+        ranking.addGate(condition, test);
+      }
+    }
   }
 
   private void clause(Clause clause) {
@@ -296,6 +323,13 @@ final class RowPlanner {
                 binding.variable(),
                 same == null ? null : same.vertex(),
                 terms.sitesOf(binding.value())));
+        if (ranking != null
+            && depth == 0
+            && driverVariable != null
+            && binding.value() instanceof Expr.Property(Variable owner, String name)
+            && scope.binding(owner).slot() == scope.binding(driverVariable).slot()) {
+          ranking.addProperty(slots.topInt(), name);
+        }
       }
     }
     if (!values.isEmpty()) {

@@ -5,11 +5,13 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.view.hub.Hubs;
+import dev.abreast.view.operator.Setting;
 import dev.abreast.view.operator.Tuning;
+import dev.abreast.view.plan.GraphEstimates;
 import dev.abreast.view.plan.Statistics;
 import dev.abreast.view.rewrite.Rewritten;
 import dev.abreast.view.terms.PlanningWork;
-import dev.abreast.view.terms.ViewLimits;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +24,15 @@ public final class RowPlans {
   private final Statistics statistics;
   private final Tuning tuning;
   private final RowLimits limits;
+  private final Hubs hubs;
 
-  public RowPlans(
-      Rewritten query, Snapshot graph, Statistics statistics, Tuning tuning, ViewLimits limits) {
+  public RowPlans(Rewritten query, Snapshot graph, Statistics statistics, Setting setting) {
     this.query = query;
     this.graph = graph;
     this.statistics = statistics;
-    this.tuning = tuning;
-    this.limits = RowLimits.of(tuning, limits);
+    this.tuning = setting.tuning();
+    this.limits = RowLimits.of(tuning, setting.limits());
+    this.hubs = setting.hubs();
   }
 
   /** Null if the query is for the operators. */
@@ -47,13 +50,16 @@ public final class RowPlans {
   }
 
   private @Nullable RowPlan wholeOrInTwo() {
-    RowPlan whole = plan(query.tree());
+    RowPlan whole =
+        plan(
+            query.tree(),
+            new RankingPlanner(hubs, () -> query.facts(new GraphEstimates(statistics))));
     TotalsFirst split = whole == null ? TotalsFirst.of(query.tree(), statistics.labels()) : null;
     if (split == null) {
       return whole;
     }
-    RowPlan totals = plan(split.totals());
-    RowPlan rest = totals == null ? null : plan(split.rest());
+    RowPlan totals = plan(split.totals(), null);
+    RowPlan rest = totals == null ? null : plan(split.rest(), null);
     if (totals != null && rest != null) {
       rest.totals =
           new RowPlan.Totals(totals, split.firstArgument(), split.totals().columns().size());
@@ -61,10 +67,10 @@ public final class RowPlans {
     return rest;
   }
 
-  private @Nullable RowPlan plan(Block tree) {
+  private @Nullable RowPlan plan(Block tree, @Nullable RankingPlanner ranking) {
     try {
       return new RowPlanner(
-              new Scope(graph, statistics), query.facts(), limits, tuning.driverDegree())
+              new Scope(graph, statistics), query.facts(), limits, tuning.driverDegree(), ranking)
           .plan(tree);
     } catch (HandOver unsuited) {
       return null;

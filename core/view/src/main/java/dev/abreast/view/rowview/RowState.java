@@ -6,15 +6,18 @@ import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.memory.Bytes;
 import dev.abreast.model.Vertex;
+import dev.abreast.view.watch.Sieve;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,12 @@ public final class RowState extends RowWatches {
 
   /** What opening a frame and editing the arrays take, which no step counts. */
   private static final int WORK_OF_SLICE = 8;
+
+  /** About the work of one slice of a hub's copy. It is more than any small advance may take. */
+  private static final int WORK_OF_WAIT = 2048;
+
+  /** A ranked view is narrowed if it has this many times more drivers than it is to keep rows. */
+  private static final int WIDE = 2;
 
   // A view has a credit, in verdicts of its sieve. One that spends it on changes which don't show
   // goes to the operators, which index their conditions, and know the bound of a ranking.
@@ -49,6 +58,16 @@ public final class RowState extends RowWatches {
 
     /** Whether it is about to start over. */
     boolean isNew;
+
+    /** Whether it has started over, and whether it has since been run on another thread. */
+    boolean hasStartedOver;
+
+    boolean mayBlock;
+
+    /** While a narrowed view starts over: the drivers, and how many rows it wants of them. */
+    @Nullable BestDrivers best;
+
+    int wantedRows;
 
     boolean hasTotals;
     boolean hasChanged;
@@ -83,6 +102,9 @@ public final class RowState extends RowWatches {
 
   private long work;
   private int credit;
+
+  /** A ranked view with more rows than this starts over, to find a tighter bound. */
+  private int mostRows;
 
   public RowState(RowPlan plan, @Nullable Object[] arguments, Watches watches) {
     super(plan, arguments, watches);
@@ -121,6 +143,7 @@ public final class RowState extends RowWatches {
     touches = null;
     hasLostTouches = false;
     progress = next;
+    next.mayBlock = from == null;
     for (int at = 0; follows && all != null && at < all.size(); at += TOUCH) {
       follows =
           findUnits(all.getLong(at), all.getLong(at + 1), all.getLong(at + 2), to, next.units);
@@ -150,7 +173,12 @@ public final class RowState extends RowWatches {
     var frame = new RowFrame(plan, arguments, advance.to);
     try (frame) {
       evaluateUnits(frame, advance, budget);
-      if (advance.done < advance.units.size()) {
+      if (advance.done < advance.units.size() || advance.best != null) {
+        return false;
+      }
+      if (plan.ranking != null && needsOtherBound(frame, advance)) {
+        advance.isNew = true;
+        advance.mayBlock = true;
         return false;
       }
       runTail(frame, advance);
@@ -211,6 +239,12 @@ public final class RowState extends RowWatches {
     IntArrayList units = advance.units;
     int first = advance.done;
     frame.inputs = sources;
+    BestDrivers best = advance.best;
+    if (best != null) {
+      evaluateBest(frame, advance, best, budget);
+    } else if (bound().isPresent()) {
+      frame.narrow(bound().getAsLong());
+    }
     while (advance.done < units.size() && (advance.done == first || frame.work < budget)) {
       int at = advance.done++;
       if ((at - first) % PREFETCHED == 0 && at + 1 < units.size()) {
@@ -233,10 +267,55 @@ public final class RowState extends RowWatches {
     HandOver.unless(stateBytes() <= plan.limits.bytes(), "much state");
   }
 
+  /** Evaluates a slice of the best drivers, and lists them as the advance's units. */
+  private void evaluateBest(RowFrame frame, Progress advance, BestDrivers best, long budget) {
+    IntArrayList units = advance.units;
+    int next;
+    do {
+      next = best.next(frame, sorted.size() + frame.rows.size() >= advance.wantedRows);
+      if (next >= 0) {
+        units.add(next);
+        frame.run(plan.unit, next, plan.limits.unitWork());
+      }
+      HandOver.unless(advance.work + frame.work <= plan.limits.work(), "much work");
+    } while (next != BestDrivers.DONE && !best.waits && frame.work < budget);
+    work += best.waits ? WORK_OF_WAIT : 0;
+    Arrays.sort(units.elements(), advance.done, units.size());
+    advance.done = units.size();
+    if (next == BestDrivers.DONE) {
+      advance.best = null;
+      watchSources(sources, best.sources, OptionalLong.of(best.bound), credit);
+    }
+  }
+
+  /** How many rows a ranked view needs: those that it skips, and those that it shows. */
+  private int neededRows(RowFrame frame) {
+    int most = plan.limits.candidates();
+    frame.allow(plan.limits.unitWork());
+    return plan.window.to(frame, plan.window.from(frame, most), most);
+  }
+
+  private int withSpares(int rows) {
+    return rows + Math.clamp(rows, 1, plan.limits.spareRows());
+  }
+
+  private boolean needsOtherBound(RowFrame frame, Progress advance) {
+    if (advance.hasStartedOver) {
+      mostRows = WIDE * Math.max(sorted.size(), withSpares(neededRows(frame)));
+      return false;
+    }
+    return advance.hasChanged
+        && (sorted.size() > mostRows
+            || (bound().orElse(Sieve.NO_BOUND) != Sieve.NO_BOUND
+                && sorted.size() < neededRows(frame)));
+  }
+
   /** Runs the head, and finds the drivers. A hub is known by its list, before any is read. */
   private void startOver(RowFrame frame, Progress advance) {
     advance.isNew = false;
+    advance.hasStartedOver = true;
     advance.hasChanged = true;
+    advance.done = 0;
     inputs = RowList.EMPTY;
     sorted = RowList.EMPTY;
     advance.units.clear();
@@ -251,22 +330,35 @@ public final class RowState extends RowWatches {
     frame.run(plan.head, ReadSet.FIXED, plan.limits.unitWork());
     RowList rows = frame.rows.take();
     var vertices = new IntArrayList(rows.size());
-    frame.allow((long) plan.limits.drivers() + (long) rows.size() * driver.legs().size());
+    List<FoundVertex> found = new ArrayList<>(rows.size());
     for (int row = 0; row < rows.size(); row++) {
       FoundVertex source = plan.sourceOf(frame, rows, row, driver);
       if (!vertices.contains(source.vertex)) {
         vertices.add(source.vertex);
-        driver.legs().find(frame, source, Snapshot.NONE);
+        found.add(source);
       }
+    }
+    int needed = plan.ranking == null ? Integer.MAX_VALUE : neededRows(frame);
+    if (needed < plan.limits.candidates()
+        && BestDrivers.count(frame.graph, vertices, driver.legs())
+            > Math.min(WIDE * withSpares(needed), plan.limits.drivers())) {
+      sources = rows;
+      advance.wantedRows = withSpares(needed);
+      advance.best = new BestDrivers(frame, vertices, advance.wantedRows, advance.mayBlock);
+      return;
+    }
+    frame.allow((long) plan.limits.drivers() + (long) rows.size() * driver.legs().size());
+    for (FoundVertex source : found) {
+      driver.legs().find(frame, source, Snapshot.NONE);
     }
     for (int at = 1; at < frame.edges.size(); at += 2) {
       advance.units.add((int) frame.edges.getLong(at));
     }
     frame.edges.clear();
     sortDistinct(advance.units);
-    if (plan.siftsUnits || !rows.isSameAs(sources)) {
+    if (plan.siftsUnits || bound().isPresent() || !rows.isSameAs(sources)) {
       sources = rows;
-      watchSources(rows, vertices, driver.legs(), credit);
+      watchSources(rows, vertices, OptionalLong.empty(), credit);
     }
   }
 
@@ -383,6 +475,7 @@ public final class RowState extends RowWatches {
   public long memoryBytes() {
     return OWN_BYTES
         + stateBytes()
+        + (progress == null || progress.best == null ? 0 : progress.best.bytes())
         + (shown == null || shown.equals(sorted) ? 0 : shown.bytes())
         + (totals == null ? 0 : totals.memoryBytes());
   }

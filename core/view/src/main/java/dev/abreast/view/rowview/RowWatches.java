@@ -11,6 +11,7 @@ import dev.abreast.view.watch.Sieve;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** All that a row view waits on, and the way from a touch to the units that it concerns. */
@@ -24,7 +25,7 @@ class RowWatches implements ReadSet.Listener {
   /** The array never changes, since sieves read it too. */
   @Nullable Object[] arguments;
 
-  /** Null unless the plan sifts units, and the view has sources. */
+  /** Null unless the view has sources, and is narrowed or has a plan that sifts units. */
   @Nullable UnitSieve unitSieve;
 
   private final Watches watches;
@@ -85,19 +86,29 @@ class RowWatches implements ReadSet.Listener {
     change(key, own.mask, sieveOf(own), begins);
   }
 
+  /** Present if the view is narrowed. */
+  final OptionalLong bound() {
+    return unitSieve == null ? OptionalLong.empty() : unitSieve.bound;
+  }
+
   /** Watches the lists of some source vertices, in the place of any others. */
-  final void watchSources(RowList sources, IntArrayList vertices, Legs legs, int credit) {
+  final void watchSources(RowList sources, IntArrayList vertices, OptionalLong bound, int credit) {
     unwatchSources();
+    Legs legs = requireNonNull(plan.driver).legs();
     if (vertices.isEmpty()) {
       return;
     }
     SourceWatch[] each = plan.sourceWatches;
     long count = (long) vertices.size() * legs.size() * each.length;
     HandOver.unless(Long.BYTES * count <= plan.limits.bytes(), "much state");
-    if (plan.siftsUnits) {
-      unitSieve = new UnitSieve(plan, arguments, sources, credit);
-      unitSieveNumber =
-          watches.hold(new Sieve(unitSieve, NONE, NONE, Sieve.NO_BOUND, Region.All.EVERYWHERE));
+    if (plan.siftsUnits || bound.isPresent()) {
+      unitSieve = new UnitSieve(plan, arguments, sources, bound, credit);
+      unitSieve.reads = reads;
+      Region region =
+          bound.isPresent()
+              ? requireNonNull(plan.ranking).region(arguments, bound.getAsLong())
+              : Region.All.EVERYWHERE;
+      unitSieveNumber = watches.hold(new Sieve(unitSieve, NONE, NONE, Sieve.NO_BOUND, region));
     }
     sourceKeys = new long[(int) count];
     for (int i = 0; i < sourceKeys.length; i++) {
@@ -124,7 +135,7 @@ class RowWatches implements ReadSet.Listener {
   private void changeSources(boolean begins) {
     for (int i = 0; i < sourceKeys.length; i++) {
       SourceWatch watch = plan.sourceWatches[i % plan.sourceWatches.length];
-      Site site = watch.site();
+      Site site = bound().isPresent() ? null : watch.site();
       change(sourceKeys[i], watch.mask(), site == null ? unitSieveNumber : sieveOf(site), begins);
     }
     for (RowPlan.Relayed each : plan.relays) {

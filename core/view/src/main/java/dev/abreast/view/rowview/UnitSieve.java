@@ -5,6 +5,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.view.watch.Event;
 import dev.abreast.view.watch.Sieve;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,16 @@ final class UnitSieve implements Sieve.Test {
   private final @Nullable Object[] arguments;
   private final RowList sources;
 
-  UnitSieve(RowPlan plan, @Nullable Object[] arguments, RowList sources, int allowance) {
+  /** Present if the view is narrowed. The operators would then hold back no more than this does. */
+  final OptionalLong bound;
+
+  UnitSieve(
+      RowPlan plan,
+      @Nullable Object[] arguments,
+      RowList sources,
+      OptionalLong bound,
+      int allowance) {
+    this.bound = bound;
     this.allowance = allowance;
     this.plan = plan;
     this.arguments = arguments;
@@ -73,7 +83,9 @@ final class UnitSieve implements Sieve.Test {
       passes = true;
     }
     plan.sieveYield.count(passes);
-    allowance -= passes ? 0 : 1;
+    if (!passes && bound.isEmpty()) {
+      allowance--;
+    }
     return passes;
   }
 
@@ -96,6 +108,9 @@ final class UnitSieve implements Sieve.Test {
   private RowList evaluate(Event event, RowFrame frame) {
     try {
       frame.inputs = sources;
+      if (bound.isPresent()) {
+        frame.narrow(bound.getAsLong());
+      }
       frame.run(plan.unit, event.vertex(), plan.limits.unitWork());
       return frame.rows.take();
     } finally {
