@@ -1,7 +1,11 @@
 package dev.abreast.view;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.operator.lookup.Extent;
+import dev.abreast.view.pipeline.Footprint;
 import dev.abreast.view.plan.SchemaBasis;
 import dev.abreast.view.plan.Statistics;
 import dev.abreast.view.rowview.RowPlan;
@@ -9,7 +13,7 @@ import dev.abreast.view.watch.Interest;
 import org.jspecify.annotations.Nullable;
 
 /** A shape's row plan, if it has one, with what that rests on. Any thread may use it. */
-final class RowPlanning {
+final class RowPlanning implements KeptPlans, Footprint {
   /** It judges a plan by about this many of its latest views. */
   private static final int REMEMBERED = 1024;
 
@@ -19,7 +23,13 @@ final class RowPlanning {
   /** While most are handed over, one view in this many still tries. */
   private static final int SAMPLED = 16;
 
+  private static final int OWN_BYTES = 1000;
+
+  final Shape shape;
   final @Nullable RowPlan plan;
+
+  /** How many groups have been told that it needs no index, since a view of it last began. */
+  int expectedViews;
 
   volatile Statistics.Basis basis;
 
@@ -39,11 +49,39 @@ final class RowPlanning {
   private int handedOver;
   private int spared;
 
-  RowPlanning(@Nullable RowPlan plan, Statistics statistics, Snapshot snapshot) {
+  RowPlanning(Shape shape, @Nullable RowPlan plan, Statistics statistics, Snapshot snapshot) {
+    this.shape = shape;
     this.plan = plan;
     basis = statistics.basis();
     labels = statistics.labels();
     graph = snapshot.otherLabelsInUse();
+  }
+
+  @Override
+  public long bytes() {
+    return OWN_BYTES + (plan == null ? 0 : plan.bytes());
+  }
+
+  @Override
+  public Extent extent() {
+    return requireNonNull(plan).extent;
+  }
+
+  @Override
+  public long keptBytes() {
+    return bytes();
+  }
+
+  @Override
+  public boolean isKept() {
+    return equals(shape.rows);
+  }
+
+  @Override
+  public void forget() {
+    if (isKept()) {
+      shape.rows = null;
+    }
   }
 
   /** Whether it was made for this graph, and looks for labels everywhere that it has them. */

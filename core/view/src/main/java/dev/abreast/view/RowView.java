@@ -5,9 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.leeway.Leeway;
-import dev.abreast.view.pipeline.Plan;
+import dev.abreast.view.pipeline.Footprint;
 import dev.abreast.view.rowview.HandOver;
-import dev.abreast.view.rowview.RowPlan;
 import dev.abreast.view.rowview.RowState;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Watches;
@@ -24,10 +23,13 @@ final class RowView implements View {
   private final ShapeKey key;
   private final Watches watches;
 
-  /** The operators' plans. It counts as one of their users, so that they stay at hand. */
-  private Planning planning;
+  /**
+   * The operators' plans, if any have been made. It counts as one of their users, so that they stay
+   * at hand.
+   */
+  private @Nullable Planning planning;
 
-  private Plan plan;
+  private Footprint plan;
   private volatile RowPlanning rowPlanning;
 
   /** Exactly one of these is null. */
@@ -49,16 +51,22 @@ final class RowView implements View {
 
   private @Nullable Object source;
 
-  RowView(
-      Planner planner, ShapeKey key, Planning planning, RowPlanning rowPlanning, Watches watches) {
+  /** The plans of a new row view. */
+  record Start(RowPlanning rows, @Nullable Planning operators) {
+    Footprint footprint() {
+      return operators == null ? rows : operators.takeSharing();
+    }
+  }
+
+  RowView(Planner planner, ShapeKey key, Start start, Watches watches) {
     this.planner = planner;
     this.key = key;
     this.watches = watches;
-    this.planning = planning;
-    this.rowPlanning = rowPlanning;
-    plan = planning.takeSharing();
+    planning = start.operators;
+    rowPlanning = start.rows;
+    plan = start.footprint();
     rows = new RowState(requireNonNull(rowPlanning.plan), key.arguments, watches);
-    planner.count(planning, 1);
+    planner.count(rowPlanning, planning, 1);
   }
 
   /** Whether the operators have taken it over. */
@@ -91,19 +99,17 @@ final class RowView implements View {
   }
 
   private void planAgain(Snapshot graph) {
-    Planning fresh = planner.plans(key, graph);
-    RowPlanning freshRows = planner.rowPlans(fresh, graph);
-    RowPlan next = freshRows == null ? null : freshRows.plan;
-    if (freshRows == null || next == null) {
+    Start fresh = planner.rowStart(key, graph);
+    if (fresh == null) {
       handOver(graph);
       return;
     }
-    planner.count(fresh, 1);
+    planner.count(fresh.rows, fresh.operators, 1);
     dropRows();
-    planning = fresh;
-    plan = fresh.takeSharing();
-    rowPlanning = freshRows;
-    rows = new RowState(next, key.arguments, watches);
+    planning = fresh.operators;
+    plan = fresh.footprint();
+    rowPlanning = fresh.rows;
+    rows = new RowState(requireNonNull(fresh.rows.plan), key.arguments, watches);
   }
 
   @Override
@@ -161,7 +167,7 @@ final class RowView implements View {
     RowState own = requireNonNull(rows);
     own.close();
     earlierWork += own.work();
-    planner.count(planning, -1);
+    planner.count(rowPlanning, planning, -1);
     rows = null;
     source = null;
   }
@@ -186,9 +192,9 @@ final class RowView implements View {
     return key;
   }
 
-  /** While it keeps rows, this is the plan that it would hand over to. */
+  /** While it keeps rows, this is the plan that it would hand over to, if there is one. */
   @Override
-  public Plan plan() {
+  public Footprint plan() {
     return rows != null ? plan : operators().plan();
   }
 
@@ -291,7 +297,7 @@ final class RowView implements View {
   public void close() {
     if (rows != null) {
       rows.close();
-      planner.count(planning, -1);
+      planner.count(rowPlanning, planning, -1);
     } else {
       operators().close();
     }

@@ -3,7 +3,7 @@ package dev.abreast.view;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.leeway.Leeway;
-import dev.abreast.view.pipeline.Plan;
+import dev.abreast.view.pipeline.Footprint;
 import dev.abreast.view.terms.ViewKey;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,7 @@ public interface View {
   ViewKey key();
 
   /** What it runs. Other views may share that, so {@link #memoryBytes} leaves it out. */
-  Plan plan();
+  Footprint plan();
 
   /** Indexes to build before the first advance. Without them the view scans, and is still exact. */
   List<IndexDefinition> indexes();

@@ -2,7 +2,7 @@ package dev.abreast.live.budget;
 
 import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.AbreastException;
-import dev.abreast.view.pipeline.Plan;
+import dev.abreast.view.pipeline.Footprint;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,7 +20,7 @@ public final class MemoryMeter {
 
   private final long limitBytes;
   private final AtomicLong totalBytes = new AtomicLong();
-  private final Map<Plan, Integer> planUsers = new ConcurrentHashMap<>();
+  private final Map<Footprint, Integer> planUsers = new ConcurrentHashMap<>();
 
   public MemoryMeter(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -106,13 +106,13 @@ public final class MemoryMeter {
   }
 
   /** Counts a plan once, for as long as it has users. */
-  public void addUser(Plan plan) {
+  public void addUser(Footprint plan) {
     if (planUsers.merge(plan, 1, Integer::sum) == 1) {
       totalBytes.addAndGet(plan.bytes());
     }
   }
 
-  public void removeUser(Plan plan) {
+  public void removeUser(Footprint plan) {
     if (planUsers.computeIfPresent(plan, (_, users) -> users == 1 ? null : users - 1) == null) {
       release(plan.bytes());
     }

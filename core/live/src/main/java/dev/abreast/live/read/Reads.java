@@ -133,8 +133,7 @@ public final class Reads {
               call,
               () -> runInTurn(gate, turn, evaluate));
         };
-    // A range index costs every later write, which one read doesn't repay.
-    Consumer<Roster> prepare = roster -> index(roster, IndexDefinition::isForLookups, call, run);
+    Consumer<Roster> prepare = roster -> index(roster, false, call, run);
     Caller asker = caller.get().actingAs(query.as());
     if (query.freshness() instanceof Freshness.Exactly(long at)
         && usesDefinitions(query.members())
@@ -228,7 +227,7 @@ public final class Reads {
       Account client,
       Call call,
       Consumer<Roster> next) {
-    Consumer<Roster> prepare = roster -> index(roster, _ -> true, call, next);
+    Consumer<Roster> prepare = roster -> index(roster, true, call, next);
     onSlowLane(client, call, () -> resolveOrCatchUp(members, caller, client, call, prepare));
   }
 
@@ -271,15 +270,19 @@ public final class Reads {
     onSlowLane(client, call, () -> resolveOrCatchUp(named, caller, client, call, _ -> plan.run()));
   }
 
-  private void index(
-      Roster roster, Predicate<IndexDefinition> isWorthIt, Call call, Consumer<Roster> next) {
+  private void index(Roster roster, boolean isWatched, Call call, Consumer<Roster> next) {
     Set<IndexDefinition> wanted = new LinkedHashSet<>();
     Predicate<Panel> planOne =
         panel -> {
           Snapshot newest = context.readableGraph().pinNewest();
-          context.planner.indexes(panel.key(), newest).stream()
-              .filter(isWorthIt)
-              .forEach(wanted::add);
+          if (isWatched) {
+            wanted.addAll(context.planner.indexesToWatch(panel.key(), newest));
+          } else {
+            // A range index costs every later write, which one read doesn't repay.
+            context.planner.indexes(panel.key(), newest).stream()
+                .filter(IndexDefinition::isForLookups)
+                .forEach(wanted::add);
+          }
           return true;
         };
     new Slices<>(context, call, roster.panels(), planOne)

@@ -11,7 +11,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Member;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
-import dev.abreast.view.pipeline.Plan;
+import dev.abreast.view.pipeline.Footprint;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Sieve;
@@ -52,7 +52,7 @@ final class Runner implements Watches {
   private long memberBytes;
   private long watches;
   private int sieves;
-  private @Nullable Plan countedPlan;
+  private @Nullable Footprint countedPlan;
   private long countedWatches;
   private long chargedBytes;
 
@@ -301,7 +301,7 @@ final class Runner implements Watches {
   }
 
   @SuppressWarnings("ReferenceEquality") // A plan is equal only to itself.
-  private void countPlan(@Nullable Plan plan) {
+  private void countPlan(@Nullable Footprint plan) {
     if (plan != countedPlan) {
       if (plan != null) {
         context.memory.addUser(plan);

@@ -62,6 +62,10 @@ final class MatchPlanner {
       // Each type would have a watch at each vertex, where the operators need one for them all.
       HandOver.unless(hop.types().size() <= Edges.FEW_TYPES, "many types");
       own.add(hop.edge());
+      hop.types().forEach(type -> scope.types.add(Name.of(type)));
+      if (hop.types().isEmpty()) {
+        scope.types.add(null);
+      }
     }
     for (PatternVertex node : match.nodes()) {
       nodes.put(node.variable(), node);

@@ -3,6 +3,7 @@ package dev.abreast.view.rowview;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.operator.lookup.Extent;
 import dev.abreast.view.rowview.SliceStep.Window;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
@@ -45,7 +46,16 @@ public final class RowPlan {
   /** The plan of {@linkplain TotalsFirst some totals}, and the arguments that take them. */
   record Totals(RowPlan plan, int first, int count) {}
 
+  private static final int BYTES_A_PART = 150;
+
   public final RowLayout layout;
+  public final Extent extent;
+
+  /** Whether only a narrowed view is likely to stay within the limits. Set while it is made. */
+  public boolean expectsManyDrivers;
+
+  /** How many expressions its query has. */
+  long parts;
 
   final Step head;
   final Step unit;
@@ -108,6 +118,7 @@ public final class RowPlan {
     width = scope.width;
     counters = scope.counters;
     unseen = List.copyOf(scope.unseen);
+    extent = new Extent(scope.types);
   }
 
   /** Finishes planning, once the sites have their sieves. */
@@ -144,6 +155,11 @@ public final class RowPlan {
       }
     }
     throw new IllegalStateException("a source has no vertex");
+  }
+
+  /** An estimate of the heap that it takes. */
+  public long bytes() {
+    return BYTES_A_PART * parts;
   }
 
   /** Whether the graph has gained a property for which the plan watches all of them. */

@@ -143,6 +143,7 @@ final class RowPlanner {
     HandOver.unless(ranked != null || !expectsManyDrivers, "many drivers");
     RowPlan plan = finish(end, layout, window);
     plan.ranking = ranked;
+    plan.expectsManyDrivers = expectsManyDrivers;
     return plan;
   }
 

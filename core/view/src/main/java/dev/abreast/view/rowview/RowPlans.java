@@ -38,9 +38,15 @@ public final class RowPlans {
   /** Null if the query is for the operators. */
   public @Nullable RowPlan find() {
     try {
-      return Parts.of(query.tree()).count() > MOST_PARTS
-          ? null
-          : PlanningWork.counted(() -> Optional.ofNullable(wholeOrInTwo())).orElse(null);
+      long parts = Parts.of(query.tree()).count();
+      RowPlan plan =
+          parts > MOST_PARTS
+              ? null
+              : PlanningWork.counted(() -> Optional.ofNullable(wholeOrInTwo())).orElse(null);
+      if (plan != null) {
+        plan.parts = parts;
+      }
+      return plan;
     } catch (AbreastException refused) {
       if (refused.code() != ErrorCode.TOO_LARGE) {
         throw refused;

@@ -48,6 +48,9 @@ final class Scope {
   /** The properties that the graph has not seen, which therefore have all aspects. */
   final Set<Name> unseen = new HashSet<>();
 
+  /** The types of the edges that it follows, with null for all. */
+  final Set<@Nullable Name> types = new HashSet<>();
+
   /** The slots that have been read since this was last replaced. */
   BitSet read = new BitSet();
 
