@@ -142,6 +142,24 @@ final class HiddenValuesTest {
     assertThat(telling).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (v:Load) WHERE v.price > $guess RETURN v.id",
+        "MATCH (:User {id: $auth.sub})-[:OWNS]->(:Load)-[:AT]->(:Depot {id: 0}) WITH count(*) AS n "
+            + "MATCH (v:Load) RETURN n, v.id, v.price > $guess"
+      })
+  void norDoesAViewThatHasFoundMostOfALabel(String text) {
+    Policies policies = policies("(this)<-[:OWNS]-(:User {id: $auth.sub})");
+    try (Graph graph = new Graph()) {
+      run(SMALL_DEPOTS, graph);
+      // With no relays, it watches the loads that it finds, and soon their whole label.
+      Tuning tuning = Tuning.small(0);
+      assertThat(upkeep(text, 650, policies, tuning, graph))
+          .isEqualTo(upkeep(text, 750, policies, tuning, graph));
+    }
+  }
+
   /** The advances and the work of a view, while a hidden price rises to 700 and falls back. */
   private static List<Number> upkeep(
       String text, long guess, Policies policies, Tuning tuning, Graph graph) {

@@ -88,7 +88,9 @@ final class PartCells {
       Object which = join.which() == null ? null : row.get(join.which());
       Span.blame(which);
       goals.add(
-          which instanceof VertexRef ? join.step().partFor(calculator.arguments, which) : null);
+          which instanceof VertexRef
+              ? join.step().partFor(calculator.arguments, which, false)
+              : null);
     }
     List<TrialRow> joined = new ArrayList<>();
     for (Part part : parts) {

@@ -15,6 +15,11 @@ public record Setting(
     Scratch scratch,
     @Nullable Dither dither) {
 
+  /** Whether policies apply to its views. */
+  public boolean mayHide() {
+    return dither != null;
+  }
+
   /** That of the views that may come to hidden elements. Their limits stretch by chance. */
   public Setting with(Dither source) {
     return new Setting(limits, tuning, hubs, surges, scratch, source);

@@ -308,7 +308,9 @@ final class FoundVertices extends FlatTable {
   /** One is for properties, and one for the edges by which the chain goes on from hubs. */
   private void setLabelWatches(boolean on) {
     if (mask != Keys.EXISTENCE) {
-      Listener.set(watches(), Keys.label(step.label), mask & Keys.ALL_PROPERTIES, sieve(), on);
+      // A sieve would also test hidden vertices, and its verdicts would tell of their values.
+      int sieve = state.setting.mayHide() ? Watches.NO_SIEVE : sieve();
+      Listener.set(watches(), Keys.label(step.label), mask & Keys.ALL_PROPERTIES, sieve, on);
     }
     if ((mask & Keys.EXISTENCE) != 0) {
       Listener.set(watches(), Route.nearEnds(step.label), Keys.EXISTENCE, Watches.NO_SIEVE, on);
