@@ -16,6 +16,11 @@ The rest follow from the tree that is planned, which no later pass changes.
 | | it meets every error that the query has | evaluating all clauses for all rows, and stopping an `EXISTS` early only if `Facts` says that it can't fail |
 | | its limit on work bounds its time | counting the rows of every step that can make several of one: a hop, a seek, a list or a union |
 | | its plan knows where each label can be | `RowPlanning.isRightFor`, before each advance |
+| [A narrowed row view](narrowed-row-views.md) | a driver outside its gates or its bound gives no row, reads nothing and can't fail the query | testing both first in each unit. `RankingPlanner` declines a query that may fail or hides anything, and `RowPlanning.isRightFor` checks the types that this rests on. A search holds at most 8,192 candidates of 24 bytes |
+| | such a driver's changes still reach the view | planning it only where a relay reports all drivers under the source's key |
+| | the rows within the bound fill the page | `RowState` counts them in each advance, and starts over if they don't |
+| [Deferred operators](narrowed-row-views.md) | nothing, since a view that hands over has them planned then | `DeferredPlanningTest`, and the shrunk property tests. Idle row plans take at most a sixteenth of one view's memory |
+| A watch on a whole label | its sieve's verdicts tell nothing | giving it no sieve in a view or a part that a policy applies to |
 | A row view's sieves | a unit that stays the same reads nothing new | `UnitSieve` compares the reads too. `VertexSieve` covers only the reads that were compiled as its own uses |
 | Region | the lookup itself rejects what lies outside | taking it only from the finished step's tests and screen |
 | [Boxes](filing-regions.md) | a box's gate and its scale's bounds turn away only what lies outside it | `WatchIndexTest` against a plain list, and the shrunk property tests. A box takes 72 bytes in each of up to four cells, and a list shrinks once it is a quarter full |

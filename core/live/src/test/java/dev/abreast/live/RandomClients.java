@@ -73,6 +73,12 @@ final class RandomClients {
     }
   }
 
+  /** Has them choose among these queries alone. */
+  void useOnly(List<Member> others) {
+    queries.clear();
+    queries.addAll(others);
+  }
+
   /** Has one console do one thing. */
   void act(long revision) {
     Client client = clients.get(random.nextInt(CONSOLES));

@@ -11,7 +11,6 @@ import dev.abreast.view.watch.Region;
 import dev.abreast.view.watch.Sieve;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +22,6 @@ import org.jspecify.annotations.Nullable;
  * under the source's key, since the others have no watch.
  */
 final class DriverRanking {
-  /**
-   * A condition that reads only the driver's properties and arguments.
-   *
-   * @param region for some arguments, where the drivers lie that it may accept
-   */
-  record Gate(Term test, Function<@Nullable Object[], Region> region) {}
-
   final Hubs hubs;
 
   private final Name label;
@@ -37,18 +29,18 @@ final class DriverRanking {
   private final Measure measure;
   private final boolean descends;
   private final int slot;
-  private final Gate[] gates;
+  private final DriverGate[] gates;
 
   /** The gates read the driver in {@code slot}. */
   DriverRanking(
-      Hubs hubs, Name label, Name property, boolean descends, int slot, List<Gate> gates) {
+      Hubs hubs, Name label, Name property, boolean descends, int slot, List<DriverGate> gates) {
     this.hubs = hubs;
     this.label = label;
     this.property = property;
     this.measure = new Measure(new Load(Load.Kind.VERTEX_PROPERTY, property), Axis.RANK);
     this.descends = descends;
     this.slot = slot;
-    this.gates = gates.toArray(Gate[]::new);
+    this.gates = gates.toArray(DriverGate[]::new);
   }
 
   /** A number that never falls along the order. */
@@ -63,8 +55,8 @@ final class DriverRanking {
       return false;
     }
     frame.slots[slot] = driver;
-    for (Gate gate : gates) {
-      if (!Logic.accepts(gate.test.eval(frame))) {
+    for (DriverGate gate : gates) {
+      if (!Logic.accepts(gate.test().eval(frame))) {
         return false;
       }
     }
@@ -74,8 +66,8 @@ final class DriverRanking {
   /** Where the drivers lie that may pass the gates and rank within a bound. */
   Region region(@Nullable Object[] arguments, long bound) {
     List<Region> parts = new ArrayList<>(gates.length + 1);
-    for (Gate gate : gates) {
-      parts.add(gate.region.apply(arguments));
+    for (DriverGate gate : gates) {
+      parts.add(gate.region(arguments));
     }
     if (bound != Sieve.NO_BOUND) {
       long low = descends ? ~bound : Long.MIN_VALUE;

@@ -17,6 +17,9 @@
  * alone. A change to what the head read starts the view over. So the state is only some packed
  * rows, and the reads.
  *
+ * <p>A view that shows only the first rows by a property of its drivers may be {@linkplain
+ * dev.abreast.view.rowview.DriverRanking narrowed} to the best of them, and so start from a hub.
+ *
  * <p>All meaning comes from {@link dev.abreast.cypher.value}. Nothing here ever fails a query: an
  * error, a rare value, too much work or state, or too many wakes in vain throw {@link
  * dev.abreast.view.rowview.HandOver}, and the operators then take the view over. So a row view must
