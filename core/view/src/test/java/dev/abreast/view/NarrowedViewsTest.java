@@ -224,7 +224,7 @@ final class NarrowedViewsTest {
                       "MERGE (u)-[:FOR]->(f)",
                       "MATCH (u)-[e]->(b) DELETE e",
                       "MATCH (u)-[e]->(f) DELETE e"));
-      case 9 -> "MATCH (l:Load) WHERE l.n %s SET l.n = 15".formatted(pick("> 26", "< 4"));
+      case 9 -> "MATCH (l:Load) WHERE l.n + 0 %s SET l.n = 15".formatted(pick("> 26", "< 4"));
       default -> load + "SET l += " + randomValues(pick("n", "n", "m", "s", "ok"));
     };
   }
