@@ -284,7 +284,7 @@ async function checkOutcome(nodes, consoles) {
     owning: { type: "OWNS", visible: true },
     bays: { label: "Bay", visible: false },
   };
-  await nodes[0].change("/v1/definitions", change);
+  await nodes[0].change("/v1/definitions?force=true", change);
   const later = await nodes[0].ask("/v1/definitions", admin);
   await Promise.all(nodes.map((node) => node.stop("SIGKILL")));
   await Promise.all(nodes.map((node) => node.start(newLauncher)));

@@ -6,7 +6,9 @@ import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Definitions;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.live.terms.Fitness;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.protocol.DefinitionJson;
 import dev.abreast.server.DefinitionEndpoints.Mode;
 import java.nio.charset.StandardCharsets;
@@ -16,10 +18,22 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A file of definitions, and what it does to those that are there. */
-record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
+/**
+ * A file of definitions, and what it does to those that are there.
+ *
+ * @param isInUse tells the named queries that it may not remove
+ */
+record DefinitionChange(
+    Map<String, @Nullable Definition> given, Mode mode, Predicate<String> isInUse) {
+  private static final int MOST_NAMED = 10;
+
+  DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
+    this(given, mode, _ -> false);
+  }
+
   /** The commit, with no condition yet. */
   byte[] encode() {
     return CommitCodec.defining(given, mode == Mode.REPLACE);
@@ -30,7 +44,7 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
     Map<String, @Nullable Definition> restated = new LinkedHashMap<>(given);
     restated.replaceAll((_, definition) ->
         definition instanceof Definition.Policy policy ? policy.restated() : definition);
-    return mode == Mode.RESTORE ? this : new DefinitionChange(restated, mode);
+    return mode == Mode.RESTORE ? this : new DefinitionChange(restated, mode, isInUse);
   }
 
   /** The lowest served level at which every node can read and obey these definitions. */
@@ -64,6 +78,25 @@ record DefinitionChange(Map<String, @Nullable Definition> given, Mode mode) {
     if (mode != Mode.RESTORE) {
       DefinitionRules.requireInOrder(all);
       requireFit(old, all);
+      requireUnused(old, all);
+    }
+  }
+
+  private void requireUnused(Definitions old, Map<String, Definition> all) {
+    List<String> used =
+        old.all().entrySet().stream()
+            .filter(each -> each.getValue() instanceof Definition.Query)
+            .map(Map.Entry::getKey)
+            .filter(name -> !(all.get(name) instanceof Definition.Query) && isInUse.test(name))
+            .sorted()
+            .toList();
+    if (!used.isEmpty()) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST,
+          "this would remove \"%s\"%s, which open groups use; nothing was applied. To go ahead, give --force, or add ?force=true to the URL"
+              .formatted(
+                  String.join("\", \"", used.subList(0, Math.min(used.size(), MOST_NAMED))),
+                  used.size() > MOST_NAMED ? " and others" : ""));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.abreast.server;
 
 import dev.abreast.graph.Block;
+import dev.abreast.graph.Definitions;
 import dev.abreast.graph.Graph;
 import dev.abreast.live.LiveEngine;
 import dev.abreast.live.budget.Room;
@@ -14,6 +15,7 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.replication.Replication;
 import dev.abreast.replication.feed.ClientLoad;
+import dev.abreast.replication.feed.NameSet;
 import dev.abreast.replication.voter.GuardViews;
 import dev.abreast.server.port.PortCounters;
 import dev.abreast.server.upgrade.UpgradeFile;
@@ -26,12 +28,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins replication and the live engine, neither of which knows the other. */
 public final class ReplicationBridge implements Replication.Listener {
+  private static final int TICKS_A_COUNT = 3;
+
   private final LiveOptions limits;
   private final PortCounters traffic;
   private final int cores;
   private final GuardRoom guardRoom = new GuardRoom(Runtime.getRuntime().maxMemory() / 16);
   private final UsageMeter usage = new UsageMeter();
   private boolean hasServed;
+  private int ticks;
+  private volatile NameSet watched = NameSet.NONE;
   private @Nullable Graph graph;
   private @Nullable UpgradeFile upgrade;
   private volatile @Nullable LiveEngine engine;
@@ -76,6 +82,14 @@ public final class ReplicationBridge implements Replication.Listener {
     running.onTimer(effort);
     hasServed |= isReady && !traffic.isWarmingUp();
     usage.tick(effort, hasServed ? running.lagMillis() : 0);
+    if (++ticks % TICKS_A_COUNT == 0) {
+      // Only defined names count, which bounds what the nodes tell each other.
+      Definitions defined = running.context.graph.definitions();
+      watched =
+          NameSet.of(
+              running.context.watchedNames.all().stream()
+                  .filter(name -> defined.find(name) != null));
+    }
   }
 
   @Override
@@ -117,7 +131,8 @@ public final class ReplicationBridge implements Replication.Listener {
             || traffic.isWarmingUp()
             || running.isFull()
             || stats.memoryBytes() >= limits.memoryBytes();
-    return new ClientLoad(traffic.consoles(), (int) stats.groups(), full, cores, usage.latest());
+    return new ClientLoad(
+        traffic.consoles(), (int) stats.groups(), full, cores, usage.latest(), watched);
   }
 
   @Override

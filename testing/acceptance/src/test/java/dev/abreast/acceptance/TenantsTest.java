@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.abreast.client.Client;
 import dev.abreast.client.CommitBuilder;
 import dev.abreast.client.GroupState;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
+import dev.abreast.model.MemberResult;
+import dev.abreast.model.Rows;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -214,7 +217,7 @@ class TenantsTest extends WithTenants {
       send(ann, "{'op':'auth','token':'" + token("console", "ann", "carrier=dash") + "'}");
       assertThat(rows(ann.expect("snapshot"))).isEqualTo("[[20]]");
 
-      define("{'mine':null}");
+      post(port, admin, "/v1/definitions?force=true", "{'mine':null}");
       assertThat(code(bob.expect("error"))).isEqualTo("forbidden");
     }
     try (Wire demoted = connect(replica, admin)) {
@@ -225,6 +228,45 @@ class TenantsTest extends WithTenants {
       send(demoted, "{'op':'auth','token':'" + token("console", "root") + "'}");
       assertThat(List.of(demoted.expect("error"), demoted.expect("error")))
           .allMatch(error -> code(error).equals("forbidden"));
+    }
+  }
+
+  @Test
+  void aNameInUseOnAnyNodeIsRemovedOnlyByForceAndItsMemberHeals() throws Exception {
+    start(1);
+    String definition = "{'spare':{'query':'RETURN 7'}}";
+    Files.writeString(shell.folder.resolve("none.json"), quoted("{'spare':null}"));
+    try (Client client =
+        Client.builder(List.of("http://127.0.0.1:" + (port + 3)))
+            .followHints(false)
+            .token(token("console", "ann", "carrier=bolt"))
+            .connect()) {
+      var shown = new AtomicReference<MemberResult>();
+      var _ =
+          client.watch(
+              Map.of("m", Member.named("spare")), state -> shown.set(state.members().get("m")));
+      Shell.await(() -> shown.get() instanceof Failure);
+      define(definition);
+      Shell.await(() -> shown.get() instanceof Rows);
+
+      // The header has each attempt refused until the voter has heard of the replica's group.
+      Shell.await(() ->
+          Wire.http(
+                  port,
+                  "/v1/definitions",
+                  quoted("{'spare':null}"),
+                  "Authorization",
+                  "Bearer " + admin,
+                  "Abreast-Unchanged-Since",
+                  "0")
+              .body()
+              .contains("which open groups use"));
+      assertThat(post(port, admin, "/v1/definitions/replace", "{}").path("message").asString())
+          .contains("\"spare\"");
+      shell.abreast("define", url, "--token", admin, "--force", "none.json").result();
+      Shell.await(() -> shown.get() instanceof Failure);
+      define(definition);
+      Shell.await(() -> shown.get() instanceof Rows);
     }
   }
 

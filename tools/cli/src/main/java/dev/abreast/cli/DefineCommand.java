@@ -55,6 +55,9 @@ final class DefineCommand implements Callable<Integer> {
   @Option(names = "--replace", description = "Also remove every name that the file leaves out.")
   private boolean replace;
 
+  @Option(names = "--force", description = "Remove named queries even if open groups use them.")
+  private boolean force;
+
   @Option(
       names = "--check",
       description =
@@ -100,7 +103,8 @@ final class DefineCommand implements Callable<Integer> {
       return Exit.OK;
     }
     byte[] given = read(file);
-    byte[] answer = connection.post(replace ? PATH + "/replace" : PATH, given);
+    byte[] answer =
+        connection.post((replace ? PATH + "/replace" : PATH) + (force ? "?force=true" : ""), given);
     long revision = ((Response.Committed) ResponseJson.decodeBody(answer)).revision();
     format.print(() -> answer, () -> "defined at revision " + revision + "\n");
     new Notices(connection, queriesIn(given)).print();

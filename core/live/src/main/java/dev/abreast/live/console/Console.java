@@ -42,6 +42,12 @@ public final class Console {
    */
   public Set<String> rowlessMembers = Set.of();
 
+  /**
+   * Whether a member whose definition is missing or fails shows that error, and waits for another.
+   * If not, its group ends. Set it before subscribing.
+   */
+  public boolean takesMemberErrors;
+
   private final Lane lane;
   private final Outlet outlet;
   private final Long2ObjectMap<Subscription> groups = new Long2ObjectLinkedOpenHashMap<>(1);

@@ -124,7 +124,10 @@ final class Cursor {
     inStep = false;
   }
 
-  /** Takes the same members with another meaning. A snapshot is next, to give the fingerprint. */
+  /**
+   * Takes the same members with another meaning, or failure. A snapshot is next, to give the
+   * fingerprint.
+   */
   void rebind(Roster next, String nextFingerprint) {
     roster = next;
     fingerprint = nextFingerprint;
@@ -263,6 +266,10 @@ final class Cursor {
   }
 
   private byte[] member(Roster roster, int slot, Version now, @Nullable Version held) {
+    Failure ofDefinition = roster.panel(slot).failure();
+    if (ofDefinition != null) {
+      return MemberJson.encode(ofDefinition);
+    }
     try {
       Failure failure = now.result.failure();
       if (failure == null && rowless.contains(roster.panel(slot).name())) {

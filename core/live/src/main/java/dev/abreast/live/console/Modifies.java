@@ -1,6 +1,7 @@
 package dev.abreast.live.console;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.context.Context;
@@ -15,6 +16,7 @@ import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,15 @@ final class Modifies {
    * @param binding what the members that it sets were resolved by
    * @param growthBytes how much more the queries and parameters take than before
    */
-  record Proposal(Roster old, Roster next, String fingerprint, Binding binding, long growthBytes) {}
+  record Proposal(
+      Roster old,
+      Roster set,
+      List<String> drop,
+      Roster gone,
+      Roster next,
+      String fingerprint,
+      Binding binding,
+      long growthBytes) {}
 
   /** The members that are being tried for a proposal. */
   private record Trial(Proposal proposal, Roster members, Mailbox<Subscription> mailbox) {}
@@ -131,6 +141,7 @@ final class Modifies {
   private void plan(Request.Modify modify, Roster old) {
     setBytes = weigh(modify);
     call = new Call(failure -> subscription.onLane(() -> refuse(failure)), () -> {});
+    call.takesMemberErrors = subscription.console.takesMemberErrors;
     var binding = new Binding(subscription.console.caller(), context.graph.definitions());
     lane.services.reads.planPromptly(
         modify.set(),
@@ -139,20 +150,40 @@ final class Modifies {
         subscription.console.account,
         call,
         set -> {
-          Roster.Change change = old.modified(set, modify.drop());
-          var proposal =
-              new Proposal(
-                  old,
-                  change.next(),
-                  change.next().fingerprint(context.cluster.clusterId()),
-                  binding,
-                  RequestMemory.weigh(set.asked()) - RequestMemory.weigh(change.gone().asked()));
-          subscription.onLane(() -> tryOut(proposal, set));
+          Proposal proposal = propose(old, set, modify.drop(), binding);
+          subscription.onLane(() -> tryOut(proposal));
         });
   }
 
-  private void tryOut(Proposal proposal, Roster set) {
-    Roster members = requireNonNull(subscription.cursor()).needsSnapshot() ? proposal.next : set;
+  private Proposal propose(Roster old, Roster set, List<String> drop, Binding binding) {
+    Roster.Change change = old.modified(set, drop);
+    return new Proposal(
+        old,
+        set,
+        drop,
+        change.gone(),
+        change.next(),
+        change.next().fingerprint(context.cluster.clusterId()),
+        binding,
+        RequestMemory.weigh(set.asked()) - RequestMemory.weigh(change.gone().asked()));
+  }
+
+  /** A member whose definition fails is tried again as its error. Other failures are refusals. */
+  private void onFailure(Trial tried, Failure failure) {
+    Proposal was = tried.proposal;
+    Roster set = subscription.afterFailure(was.set, tried.mailbox, failure);
+    Roster old = set != null ? was.old : subscription.afterFailure(was.old, tried.mailbox, failure);
+    if (old == null) {
+      refuse(failure);
+    } else {
+      measuring = false;
+      tryOut(propose(old, requireNonNullElse(set, was.set), was.drop, was.binding));
+    }
+  }
+
+  private void tryOut(Proposal proposal) {
+    Roster members =
+        requireNonNull(subscription.cursor()).needsSnapshot() ? proposal.next : proposal.set;
     trial =
         new Trial(
             proposal, members, new Mailbox<>(lane.post, subscription, context.nowMillis(), 0));
@@ -169,7 +200,7 @@ final class Modifies {
     }
     Failure failure = tried.mailbox.failure();
     if (failure != null) {
-      refuse(failure);
+      onFailure(tried, failure);
       return;
     }
     Cut cut = tried.mailbox.take();
@@ -205,7 +236,7 @@ final class Modifies {
   private void accept(Trial tried) {
     Failure failure = tried.mailbox.failure();
     if (failure != null) {
-      refuse(failure);
+      onFailure(tried, failure);
       return;
     }
     finish(setBytes - tried.proposal.growthBytes);

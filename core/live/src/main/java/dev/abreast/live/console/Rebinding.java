@@ -5,8 +5,8 @@ import dev.abreast.live.terms.Refusals;
 import dev.abreast.live.terms.Roster;
 
 /**
- * Plans a group again, because a definition or a claim that it uses has changed. The group ends if
- * its members no longer resolve. Its lane's thread owns it.
+ * Plans a group again, because a definition or a claim that it uses has changed. If a member no
+ * longer resolves, it shows that error, or the group ends. Its lane's thread owns it.
  */
 final class Rebinding {
   private final Subscription group;
@@ -17,6 +17,7 @@ final class Rebinding {
     this.group = group;
     call =
         new Call(failure -> onLane(() -> group.fail(Refusals.unlessCompacted(failure))), () -> {});
+    call.takesMemberErrors = group.console.takesMemberErrors;
   }
 
   void start(Roster old, Lane lane) {

@@ -12,6 +12,12 @@ public final class Call {
   private final Runnable onEnd;
 
   /**
+   * Whether a member whose definition is missing or unfit is planned as one that shows this error.
+   * If not, the call fails. Set it before the first step.
+   */
+  public boolean takesMemberErrors;
+
+  /**
    * Makes a call.
    *
    * @param refuse answers it with a failure, on any thread

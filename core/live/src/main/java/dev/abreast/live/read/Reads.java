@@ -12,6 +12,7 @@ import dev.abreast.live.budget.Turns;
 import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.live.context.Context;
 import dev.abreast.live.terms.Caller;
+import dev.abreast.live.terms.FailedPanels;
 import dev.abreast.live.terms.Panel;
 import dev.abreast.live.terms.Refusals;
 import dev.abreast.live.terms.Roster;
@@ -297,7 +298,19 @@ public final class Reads {
       Call call,
       Consumer<Roster> next) {
     Runnable again =
-        () -> onSlowLane(client, call, () -> resolve(members, caller, call, next, call::fail));
+        () ->
+            onSlowLane(
+                client,
+                call,
+                () ->
+                    resolve(
+                        members,
+                        caller,
+                        context.graph.definitions(),
+                        call,
+                        next,
+                        call::fail,
+                        call.takesMemberErrors));
     Consumer<Failure> refuse =
         usesDefinitions(members) || caller.isConsoleWithOwnQueries()
             ? _ -> awaitLatest(Freshness.DEFAULT_WAIT_MILLIS, call, again)
@@ -326,6 +339,17 @@ public final class Reads {
       Call call,
       Consumer<Roster> next,
       Consumer<Failure> refuse) {
+    resolve(members, caller, definitions, call, next, refuse, false);
+  }
+
+  private void resolve(
+      Map<String, Member> members,
+      Caller caller,
+      Definitions definitions,
+      Call call,
+      Consumer<Roster> next,
+      Consumer<Failure> refuse,
+      boolean takesMemberErrors) {
     if (caller.isConfined() && context.graph.isHalfLoaded()) {
       refuse.accept(HalfLoaded.REFUSAL); // Its names may be yet to come.
       return;
@@ -338,8 +362,21 @@ public final class Reads {
                 context.resolver.resolve(member.getKey(), member.getValue(), caller, definitions));
             return true;
           } catch (AbreastException refused) {
-            refuse.accept(refused.failure());
-            return false;
+            Panel failed =
+                takesMemberErrors
+                    ? FailedPanels.unresolved(
+                        member.getKey(),
+                        member.getValue(),
+                        refused.failure(),
+                        caller,
+                        definitions,
+                        context.planner)
+                    : null;
+            if (failed == null) {
+              refuse.accept(refused.failure());
+              return false;
+            }
+            return panels.add(failed);
           }
         };
     new Slices<>(context, call, members.entrySet(), resolveOne)

@@ -2,12 +2,14 @@ package dev.abreast.live.terms;
 
 import dev.abreast.cypher.Policies;
 import dev.abreast.graph.Definitions;
+import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
 import dev.abreast.view.terms.ViewKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A member with its name, and the view that serves it. Any thread may use it. */
@@ -17,6 +19,7 @@ public final class Panel {
   private final ViewKey key;
   private final Member asked;
   private final Provenance provenance;
+  private final @Nullable Fault fault;
 
   /** Null until a fingerprint needs it, which that of a read never does. */
   private @Nullable Digest digest;
@@ -31,7 +34,21 @@ public final class Panel {
    */
   record Provenance(long definedAt, long policiesAt, boolean isConfined, Digest digest) {}
 
+  /** Why a member has no rows, and for which caller and definitions that holds. */
+  record Fault(Failure failure, BiPredicate<Caller, Definitions> isCurrent) {}
+
   Panel(Identifier name, Member member, ViewKey key, Member asked, Provenance provenance) {
+    this(name, member, key, asked, provenance, null);
+  }
+
+  Panel(
+      Identifier name,
+      Member member,
+      ViewKey key,
+      Member asked,
+      Provenance provenance,
+      @Nullable Fault fault) {
+    this.fault = fault;
     this.name = name;
     this.member = member;
     this.key = key;
@@ -57,6 +74,11 @@ public final class Panel {
     return asked;
   }
 
+  /** What it shows in place of its view's rows, if it is one of the {@link FailedPanels}. */
+  public @Nullable Failure failure() {
+    return fault == null ? null : fault.failure;
+  }
+
   /** Whether it was resolved for a console. */
   public boolean isConfined() {
     return provenance.isConfined;
@@ -79,6 +101,9 @@ public final class Panel {
 
   /** Whether resolving it again would give the same. */
   boolean isCurrent(Caller caller, Definitions definitions) {
+    if (fault != null) {
+      return fault.isCurrent.test(caller, definitions);
+    }
     return provenance.definedAt == Caller.definedAt(asked, definitions)
         && isConfined() == caller.isConfined()
         && caller.agreesWith(member)

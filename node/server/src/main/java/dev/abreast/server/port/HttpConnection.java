@@ -31,6 +31,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
@@ -214,11 +215,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     RetryKey key = retryKey(request);
     long since = unchangedSince(request);
     List<JobStep> steps = jobSteps(request);
+    Map<String, List<String>> parameters = SocketConnection.parametersOf(request);
     byte[] body = ByteBufUtil.getBytes(request.content());
     if (body.length < Backend.LARGE_REQUEST_BYTES) {
       return route
           .endpoint()
-          .answer(new Route.Body(path, body, MemoryCharge.NONE, sender, key, since, steps));
+          .answer(
+              new Route.Body(path, body, MemoryCharge.NONE, sender, key, since, steps, parameters));
     }
     var started = new CompletableFuture<CompletableFuture<Reply>>();
     backend
@@ -227,7 +230,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             charge ->
                 route
                     .endpoint()
-                    .answer(new Route.Body(path, body, charge, sender, key, since, steps)),
+                    .answer(
+                        new Route.Body(path, body, charge, sender, key, since, steps, parameters)),
             Runnable::run,
             (reply, problem) -> {
               var _ =

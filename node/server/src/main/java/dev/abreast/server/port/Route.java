@@ -7,6 +7,7 @@ import dev.abreast.server.access.Grant;
 import dev.abreast.server.access.Role;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public record Route(HttpMethod method, String path, @Nullable Role role, Endpoin
    * @param retryKey what the request's header gives, if it has one
    * @param unchangedSince the revision that another header gives, or {@link Long#MAX_VALUE}
    * @param jobSteps what a third one gives
+   * @param parameters those of the URL
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   public record Body(
@@ -50,5 +52,6 @@ public record Route(HttpMethod method, String path, @Nullable Role role, Endpoin
       Grant grant,
       @Nullable RetryKey retryKey,
       long unchangedSince,
-      List<JobStep> jobSteps) {}
+      List<JobStep> jobSteps,
+      Map<String, List<String>> parameters) {}
 }
