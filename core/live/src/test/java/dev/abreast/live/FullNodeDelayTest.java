@@ -16,10 +16,24 @@ final class FullNodeDelayTest {
 
   @Test
   void aCheapGroupPassesCostlyOnes() {
-    var options =
-        new LiveOptions(1000, MEMORY_BYTES, 4 << 20, 200_000_000, LiveOptions.Pacing.DEFAULT);
+    checkPassing(LiveOptions.Pacing.DEFAULT, 200, 200, true);
+  }
+
+  @Test
+  void soItDoesAtItsFirstChange() {
+    checkPassing(LiveOptions.Pacing.DEFAULT, 200, 200, false);
+  }
+
+  @Test
+  void soItDoesIfAFewRowsOfALargeResultChange() {
+    checkPassing(new LiveOptions.Pacing(1, 4_000, 500, 16, 1 << 18), 4000, 2, true);
+  }
+
+  private static void checkPassing(
+      LiveOptions.Pacing pacing, int rows, int changedRows, boolean hasChanged) {
+    var options = new LiveOptions(1000, MEMORY_BYTES, 4 << 20, 200_000_000, pacing);
     try (var node = new TestNode(options)) {
-      node.commit(texts("Load", 200, 200));
+      node.commit(texts("Load", rows, 200));
       node.commit(texts("Doc", 600, 1000));
       node.commit(texts("Other", 10, 10_000));
       node.commit("{'put':['Rate',1],'set':{'n':1}}");
@@ -34,12 +48,14 @@ final class FullNodeDelayTest {
       while (watch(node, "MATCH (o:Other) WHERE o.id <> $k RETURN o.text", fillers).isWatching(1)) {
         fillers++;
       }
-      node.commit(texts("Load", 200, 201));
+      if (hasChanged) {
+        node.commit(texts("Load", changedRows, 201));
+      }
 
       node.apply("{'put':['Rate',1],'set':{'n':2}}");
       long rated = node.revision();
-      node.threads.run(40);
-      node.apply(texts("Load", 200, 202));
+      node.threads.run((int) (40 * LiveOptions.Pacing.DEFAULT.sliceWork() / pacing.sliceWork()));
+      node.apply(texts("Load", changedRows, 202));
       runUntil(node, () -> caughtUp(List.of(cheap), node.revision()) == 1);
 
       assertThat(caughtUp(costly, rated)).isZero();

@@ -66,7 +66,7 @@ final class Advance extends Latecomer {
   /** Where the view's state holds, or null if it must be evaluated from nothing. */
   final @Nullable Snapshot from;
 
-  /** The work of the view's last advance, or 0 if that or this one starts from nothing. */
+  /** The work of the view's last advance, or 0 if this one starts from nothing. */
   final long previousWork;
 
   private final Runner runner;
@@ -142,7 +142,7 @@ final class Advance extends Latecomer {
     wasWhole = shared.unwhole == 0;
     hasConsoles = !shared.isPart() && !shared.groups.isEmpty();
     thresholdMillis = shared.thresholdMillis;
-    previousWork = from == null ? 0 : shared.lastWork;
+    previousWork = from == null ? 0 : shared.lastWork > 0 ? shared.lastWork : shared.startWork;
     earlierWork = from == null ? 0 : shared.workSinceStart;
     timeWeight =
         from == null || shared.lastWork > BRIEF_WORK

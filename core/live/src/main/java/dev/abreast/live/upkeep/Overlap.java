@@ -1,6 +1,7 @@
 package dev.abreast.live.upkeep;
 
 import dev.abreast.live.context.Context;
+import dev.abreast.view.eval.Frame;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -22,6 +23,9 @@ final class Overlap {
   /** And views whose last advance took up to this many slices. */
   private static final int BRIEF_SLICES = 100;
 
+  /** An advance that should be brief may replace this share of its result without any line. */
+  private static final int FREE_SHARE = 16;
+
   private record Waiter(Advance advance, Runnable resume) {}
 
   private static final class Line {
@@ -42,14 +46,23 @@ final class Overlap {
 
   /** If not, the advance must ask {@link #mayGoOn} before its first slice. */
   boolean mayBegin(Advance advance) {
-    return hasRoom() || advance.oldBytes() <= context.options.memoryBytes() / SMALL_SHARE;
+    return hasRoom()
+        || advance.oldBytes() <= context.options.memoryBytes() / SMALL_SHARE
+        || hasFreeSlice(advance);
+  }
+
+  /** A large result often changes in only a few rows. */
+  private boolean hasFreeSlice(Advance advance) {
+    long sliceBytes = context.options.pacing().sliceWork() * Frame.BYTES_PER_UNIT;
+    return shouldBeBrief(advance)
+        && advance.overlapBytes + sliceBytes <= advance.oldBytes() / FREE_SHARE;
   }
 
   /**
    * Whether the advance may have a slice now. If not, {@code resume} runs once it may ask again.
    */
   synchronized boolean mayGoOn(Advance advance, Runnable resume) {
-    if (hasRoom() || advance.overlapBytes >= advance.oldBytes()) {
+    if (hasRoom() || advance.overlapBytes >= advance.oldBytes() || hasFreeSlice(advance)) {
       return true;
     }
     Line line = isBrief(advance) ? brief : others;
@@ -64,7 +77,11 @@ final class Overlap {
   /** The answer must stay the same throughout an advance. */
   private boolean isBrief(Advance advance) {
     return advance.oldBytes() <= context.options.memoryBytes() / BRIEF_SHARE
-        && advance.previousWork > 0
+        && shouldBeBrief(advance);
+  }
+
+  private boolean shouldBeBrief(Advance advance) {
+    return advance.previousWork > 0
         && advance.previousWork <= BRIEF_SLICES * context.options.pacing().sliceWork();
   }
 
