@@ -9,6 +9,7 @@ import dev.abreast.live.terms.LiveStats;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Request;
 import dev.abreast.protocol.Response;
+import dev.abreast.view.operator.Tuning;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
@@ -203,6 +204,32 @@ final class PacingTest {
 
     assertThat(screen.rows(1, "panel")).containsExactly(List.of(tick));
     assertThat(stats().watches()).isPositive();
+  }
+
+  @Test
+  void aParkedMemberAdvancesIfItsPartChangesForAnOpenCut() {
+    var lendsAll =
+        new LiveOptions.Pacing(1, 0, 5_000, 16, 2048, 128, 2_000, Tuning.small(0).withRows(0, 0));
+    try (var other = new TestNode(TestNode.OPTIONS.withPacing(lendsAll))) {
+      other.commit(
+          "{'put':['Driver',1],'set':{'x':1}},{'put':['Truck',1]},{'put':['Load',1],'set':{'kg':1}}",
+          "{'link':[['Driver',1],'DRIVES',['Truck',1]]},{'link':[['Load',1],'ON',['Truck',1]]}");
+      String query =
+          "MATCH (d:Driver {id: $me})-[:DRIVES]->(:Truck)<-[:ON]-(l:Load) RETURN d.x, sum(l.kg)";
+      Screen screen = other.connect();
+      screen.subscribe(1, Map.of("m", new Member(query, Map.of("me", 1L))), 1000);
+      other.settle();
+      assertThat(other.engine.stats().views()).as("a member and its part").isEqualTo(2);
+
+      other.commit("{'put':['Load',1],'set':{'kg':2}}");
+      other.workers.paused = true;
+      other.pass(1100);
+      other.commit("{'put':['Driver',1],'set':{'x':2}}");
+      other.workers.paused = false;
+      other.settle();
+
+      assertThat(screen.rows(1, "m")).containsExactly(List.of(1L, 2L));
+    }
   }
 
   /** Makes a commit in each tick, which the node gets to either at once or only 50 ms later. */

@@ -141,7 +141,7 @@ final class RandomScheduleTest {
     }
   }
 
-  private static void awaitEndOfPacing(TestNode node) {
+  static void awaitEndOfPacing(TestNode node) {
     node.engine.context.forcedLevel = 0;
     for (int seconds = 0; seconds == 0 || node.engine.stats().groupsPaced() > 0; seconds++) {
       assertThat(seconds).as("seconds of pacing").isLessThan(15);

@@ -31,9 +31,6 @@ public final class Counters {
   public final LongAdder resyncs = new LongAdder();
   public final LongAdder laggingNotices = new LongAdder();
 
-  /** The work that the median group has lately cost in a millisecond. */
-  public volatile double medianCost;
-
   /** The CPU time that views have taken for their first results. */
   public final LongAdder startingNanos = new LongAdder();
 

@@ -24,8 +24,6 @@ final class Census {
   private final List<Group> groups = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
 
-  double median;
-
   /** The most that an ordinary group costs. */
   double ordinary = LEAST_DEAR;
 
@@ -61,7 +59,7 @@ final class Census {
       weights += costs.getLast().weight;
     }
     costs.sort(Comparator.comparingDouble(Cost::rate));
-    median = 0;
+    double median = 0;
     double below = 0;
     for (int i = 0; i < count && below < weights / 2; i++) {
       median = costs.get(i).rate;

@@ -54,6 +54,7 @@ final class Level {
   /** What all groups have lately cost in a millisecond. */
   private double total;
 
+  private boolean isLate;
   private long work;
   private long batches;
   private long batchMillis;
@@ -79,6 +80,11 @@ final class Level {
   /** If not, each group earns more than all of them together cost. */
   boolean mayBind() {
     return level < total;
+  }
+
+  /** Whether ordinary groups have just been late. */
+  boolean isLate() {
+    return isLate;
   }
 
   double perMilli() {
@@ -117,10 +123,9 @@ final class Level {
     if (nowMillis - censusMillis >= CENSUS_MILLIS) {
       censusMillis = nowMillis;
       census.take(nowMillis);
-      context.counters.medianCost = census.median;
       pushes.ordinaryUpkeep = (long) (census.ordinary * Upkeep.ofUnitRate(nowMillis));
     }
-    boolean isLate = takeLateness(nowMillis);
+    isLate = takeLateness(nowMillis);
     wellMillis = isLate ? wellMillis : nowMillis;
     neededMillis = isNeeded ? nowMillis : neededMillis;
     boolean mayHelp = total - census.capped > Math.max(census.capped, LEAST_EXCESS);

@@ -6,7 +6,6 @@ import dev.abreast.live.route.Frontier;
 import dev.abreast.live.terms.FairShare;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SequencedSet;
@@ -55,6 +54,9 @@ final class Pacer {
 
   private static final int LONG_ONES_A_THREAD = 2;
 
+  /** About a sixth of a thread, in a millisecond. Long evaluations run at the usual priority. */
+  private static final long LINE_WORK_WHILE_LATE = 1000;
+
   private static final Comparator<Group> BY_END_OF_PAUSE =
       Comparator.<Group>comparingDouble(group -> group.pausedUntil)
           .thenComparingLong(group -> group.serial);
@@ -79,6 +81,10 @@ final class Pacer {
 
   private long nowMillis;
   private long roundMillis;
+
+  /** While the node is late, the line waits until then. */
+  private long lineMillis = Long.MIN_VALUE;
+
   private double usualPauseMillis;
   private int briefAway;
   private int longAway;
@@ -293,7 +299,7 @@ final class Pacer {
   private void endDebts(List<Group> due) {
     while (!inDebt.isEmpty() && inDebt.first().pausedUntil <= earned) {
       Group group = inDebt.removeFirst();
-      if (needsLongEvaluation(group)) {
+      if (longWorkFor(group) > 0) {
         inLine.add(group);
       } else {
         long millis = Math.min(MOST_DEBT_MILLIS, nowMillis - group.openedMillis);
@@ -305,9 +311,13 @@ final class Pacer {
 
   private void serveLine(List<Group> due) {
     int room = LONG_ONES_A_THREAD * context.host.slowLaneThreads() - longAway;
-    while (room > 0 && !inLine.isEmpty()) {
+    while (room > 0 && !inLine.isEmpty() && !(level.isLate() && nowMillis < lineMillis)) {
       Group group = inLine.removeFirst();
-      room -= needsLongEvaluation(group) ? 1 : 0;
+      long work = longWorkFor(group);
+      if (work > 0) {
+        room--;
+        lineMillis = nowMillis + work / (LINE_WORK_WHILE_LATE * context.host.slowLaneThreads());
+      }
       // Savings from its wait would free it, and with it all others in the line.
       group.paidAt = Math.max(group.paidAt, earned);
       resume(group, due);
@@ -319,11 +329,14 @@ final class Pacer {
         usualPauseMillis / ROUNDS_A_PAUSE, SHORTEST_ROUND_MILLIS, LONGEST_ROUND_MILLIS);
   }
 
-  private boolean needsLongEvaluation(Group group) {
-    return group.isLate()
-        && Arrays.stream(group.views)
-            .anyMatch(view ->
-                view.state() == ViewState.UNEVALUATED && view.startWork > options.longWork());
+  /** The work of the long evaluations that a group's next cut needs. */
+  private long longWorkFor(Group group) {
+    long work = 0;
+    for (SharedView view : group.views) {
+      boolean isLong = view.state() == ViewState.UNEVALUATED && view.startWork > options.longWork();
+      work += isLong && group.isLate() ? view.startWork : 0;
+    }
+    return work;
   }
 
   private void resume(Group group, List<Group> due) {
