@@ -34,4 +34,4 @@ Two of the node's own writers would have taken the freed room at once: the zeros
 
 ## What is left
 
-A voter whose disk alone fills still exits. A program that goes on writing takes the ballast's room too. A replica has no ballast, since it already keeps refused blocks in memory.
+A voter whose disk alone fills still exits. A program that goes on writing takes the ballast's room too, and on a file system that compresses, its zeros hold none. A replica has no ballast, since it already keeps refused blocks in memory.

@@ -18,12 +18,12 @@ import org.slf4j.LoggerFactory;
  * and every call but {@link #room} may wait for the disk.
  */
 public final class DiskSpace {
-  public static final String BALLAST = "ballast";
+  private static final String BALLAST = "ballast";
 
-  static final int BALLAST_BYTES = 8 << 20;
+  private static final int BALLAST_BYTES = 8 << 20;
 
   /** Commits that store data leave this much, besides the room for a whole checkpoint. */
-  static final long RESERVE_BYTES = 64L << 20;
+  private static final long RESERVE_BYTES = 64L << 20;
 
   /** Files that can wait leave this much for the log. */
   private static final long FOR_LOG_BYTES = 4L << 20;
@@ -32,6 +32,7 @@ public final class DiskSpace {
   private static final long FOR_VOTES_BYTES = 2L << 20;
 
   private static final long FULL_BYTES = 1L << 20;
+  private static final int ZEROS_AT_ONCE = 64 << 10;
   private static final Logger LOG = LoggerFactory.getLogger(DiskSpace.class);
 
   private final Path folder;
@@ -90,14 +91,17 @@ public final class DiskSpace {
     }
     room = now;
     if (keepsBallast && ballastBytes < BALLAST_BYTES && now.forData() > BALLAST_BYTES) {
-      writeBallast();
+      growBallast(ballastBytes);
     }
   }
 
-  /** It is not flushed, since a short one is written again. Nobody reads it. */
-  private void writeBallast() {
+  /** Nobody reads it, so it is not flushed. After a failure, the next measurement tries again. */
+  private void growBallast(long fromBytes) {
+    ByteBuffer zeros = ByteBuffer.allocate(ZEROS_AT_ONCE);
     try (FileChannel channel = FileChannel.open(ballast, CREATE, WRITE)) {
-      Disk.write(channel, ByteBuffer.allocate(BALLAST_BYTES), 0);
+      for (long at = fromBytes; at < BALLAST_BYTES; at += ZEROS_AT_ONCE) {
+        Disk.write(channel, zeros.clear(), at);
+      }
     } catch (IOException e) {
       LOG.debug("Cannot write the ballast", e);
     }
