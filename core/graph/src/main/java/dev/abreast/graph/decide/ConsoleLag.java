@@ -9,8 +9,7 @@ package dev.abreast.graph.decide;
  */
 public record ConsoleLag(
     int nodes, int servingNodes, int lateNodes, long groups, long worstMillis) {
-  /** Flow control steers the worst node's lag towards this. */
-  public static final long LATE_MILLIS = 200;
+  public static final long LATE_MILLIS = 250;
 
   public static final ConsoleLag NONE = new ConsoleLag(0, 0, 0, 0, 0);
 

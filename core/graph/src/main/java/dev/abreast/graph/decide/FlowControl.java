@@ -15,8 +15,10 @@ final class FlowControl {
   static final double NO_LIMIT = Double.POSITIVE_INFINITY;
 
   private static final double LEAST_RATE = 100;
-  private static final long TARGET_MILLIS = ConsoleLag.LATE_MILLIS;
-  private static final long ENGAGE_MILLIS = 250;
+  private static final long TARGET_MILLIS = 300;
+
+  /** A wait in the leader's queue gains nothing, where a late node's batches get cheaper. */
+  private static final double WEIGHT_OF_WAIT = 1.5;
 
   /** A lag past this cuts the limit no faster, since the backlog must get time to drain. */
   private static final long MOST_LAG_MILLIS = 1500;
@@ -34,10 +36,22 @@ final class FlowControl {
 
   private static final double INTEGRAL = 1;
 
-  /** The limit stays above these shares, or if most nodes are late, half of the lower rate. */
+  /** A lag can fall only a little below its target, so one that stays there speeds up the rise. */
+  private static final double INTEGRAL_WHILE_PROMPT = 2.5;
+
+  private static final long PROMPT_MILLIS = 200;
+  private static final long PROMPT_FOR_MILLIS = 1500;
+
+  /** The limit stays above these shares of the two rates. */
   private static final double SHARE_OF_USUAL = 0.7;
 
   private static final double SHARE_OF_SURGE = 0.25;
+
+  /**
+   * While most nodes are late, that floor sinks to half of the lower rate. It does so slowly, since
+   * some lag passes by itself, such as that of code which is still being compiled.
+   */
+  private static final double FLOOR_HALF_LIFE_SECONDS = 5;
 
   private static final long STUCK_MILLIS = 2000;
   private static final long UNNEEDED_MILLIS = 2000;
@@ -68,6 +82,7 @@ final class FlowControl {
   private long startedMillis;
   private long mostWereWellMillis;
   private long neededMillis;
+  private long laggedMillis;
 
   /**
    * Returns the new limit. It should be called several times a second.
@@ -77,7 +92,7 @@ final class FlowControl {
    * @param admitted the same
    */
   double tick(long nowMillis, ConsoleLag consoles, long waitMillis, long offered, long admitted) {
-    long lagMillis = Math.min(MOST_LAG_MILLIS, Math.max(consoles.worstMillis(), waitMillis));
+    long lagMillis = Math.min(MOST_LAG_MILLIS, Math.max(consoles.worstMillis(), (long) (WEIGHT_OF_WAIT * waitMillis)));
     var now = new Sample(nowMillis, offered, admitted, consoles.groups(), lagMillis);
     Sample last = samples.peekLast();
     if (last == null || nowMillis - last.millis > BREAK_MILLIS) {
@@ -88,18 +103,20 @@ final class FlowControl {
     while (nowMillis - samples.getFirst().millis > KEPT_MILLIS) {
       samples.remove();
     }
-    boolean isWidespread = consoles.isWidespread() || waitMillis > TARGET_MILLIS;
+    boolean isWidespread = consoles.isWidespread() || waitMillis > ConsoleLag.LATE_MILLIS;
+    boolean isLate = isWidespread || consoles.lateNodes() > 0;
     mostWereWellMillis = isWidespread ? mostWereWellMillis : nowMillis;
     boolean isLearning = nowMillis - startedMillis < LEARNING_MILLIS;
     if (limit != NO_LIMIT) {
       steer(last, now, isWidespread);
-    } else if (isLearning || lagMillis <= TARGET_MILLIS) {
+    } else if (isLearning || !isLate) {
       learn(nowMillis - last.millis);
-    } else if (lagMillis > ENGAGE_MILLIS && !isCrowd(now) && areCommitsToBlame(now)) {
+    } else if (!isCrowd(now) && areCommitsToBlame(now)) {
       surgeRate = admittedRate(500, 0);
-      floor = Math.max(SHARE_OF_USUAL * usualRate, SHARE_OF_SURGE * surgeRate);
+      floor = Math.max(SHARE_OF_USUAL * Math.min(usualRate, surgeRate), SHARE_OF_SURGE * surgeRate);
       neededMillis = nowMillis;
-      setLimit(surgeRate * shareServed(now), isWidespread);
+      laggedMillis = nowMillis;
+      setLimit(surgeRate * shareServed(now));
     }
     return limit;
   }
@@ -138,18 +155,21 @@ final class FlowControl {
     double excess = (now.lagMillis - TARGET_MILLIS) / 1000.0;
     double rise = (now.lagMillis - last.lagMillis) / 1000.0;
     double seconds = (now.millis - last.millis) / 1000.0;
-    double factor = Math.exp(-PROPORTIONAL * rise - INTEGRAL * excess * seconds);
+    laggedMillis = now.lagMillis < PROMPT_MILLIS ? laggedMillis : now.millis;
+    double integral = now.millis - laggedMillis > PROMPT_FOR_MILLIS ? INTEGRAL_WHILE_PROMPT : INTEGRAL;
+    double factor = Math.exp(-PROPORTIONAL * rise - integral * excess * seconds);
+    if (isWidespread && excess > 0) {
+      double lowest = Math.min(floor, Math.min(surgeRate, usualRate) / 2);
+      floor = Math.max(lowest, floor * Math.pow(0.5, seconds / FLOOR_HALF_LIFE_SECONDS));
+    }
     if (!isCrowd(now) && (isRefusing || areCommitsToBlame(now))) {
-      setLimit(limit * factor, isWidespread);
+      setLimit(limit * factor);
     } else {
       limit = Math.max(limit * factor, Math.min(limit, usualCeiling()));
     }
   }
 
-  private void setLimit(double wanted, boolean isWidespread) {
-    if (isWidespread) {
-      floor = Math.min(floor, Math.min(surgeRate, usualRate) / 2);
-    }
+  private void setLimit(double wanted) {
     limit = Math.max(wanted, Math.max(floor, LEAST_RATE));
   }
 

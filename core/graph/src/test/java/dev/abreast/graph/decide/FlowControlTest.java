@@ -81,7 +81,7 @@ class FlowControlTest {
     run(20, USUAL);
     assertThat(run(15, factor * USUAL).worst).isLessThan(mostLagMillis);
     Result steady = run(45, factor * USUAL);
-    assertThat(steady.worst).isLessThan(400);
+    assertThat(steady.worst).isLessThan(500);
     assertThat(steady.admittedPerSecond).isGreaterThan(0.95 * capacity);
     assertThat(steady.modestRefused).isZero();
     run(5, USUAL);
@@ -115,6 +115,16 @@ class FlowControlTest {
   }
 
   @Test
+  void aPassingLagAtTheStartOfTrafficCostsFewCommits() {
+    run(20, 0);
+    lagOfAll = 1000;
+    assertThat(run(5, USUAL).admittedPerSecond).isGreaterThan(USUAL / 4.0);
+    lagOfAll = 130;
+    run(5, USUAL);
+    assertThat(run(5, USUAL).refused).isZero();
+  }
+
+  @Test
   void aCrowdIsLeftToTheNodesThatItCameTo() {
     run(20, USUAL);
     groupsOfEach *= 2;
@@ -129,7 +139,7 @@ class FlowControlTest {
     capacity = 1400;
     run(15, USUAL);
     Result steady = run(30, USUAL);
-    assertThat(steady.worst).isLessThan(400);
+    assertThat(steady.worst).isLessThan(500);
     assertThat(steady.admittedPerSecond).isGreaterThan(0.95 * capacity);
   }
 
