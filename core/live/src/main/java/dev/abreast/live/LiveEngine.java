@@ -146,7 +146,7 @@ public final class LiveEngine {
 
   /** How far most groups are behind this node's graph. */
   public long groupLagMillis() {
-    return Math.max(services.room.usualLagMillis(), coordinator.stalledMillis());
+    return services.room.usualLagMillis(coordinator.stalledMillis());
   }
 
   /** How far the whole node is behind the cluster. */

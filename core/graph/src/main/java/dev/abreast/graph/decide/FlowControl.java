@@ -54,6 +54,10 @@ final class FlowControl {
   private static final double FLOOR_HALF_LIFE_SECONDS = 5;
 
   private static final long STUCK_MILLIS = 2000;
+
+  /** A queue that stands for less is a burst, which harms no console. */
+  private static final long STANDING_MILLIS = 3000;
+
   private static final long UNNEEDED_MILLIS = 2000;
 
   /** A new leader watches for this long, since it knows no usual rate. */
@@ -65,8 +69,8 @@ final class FlowControl {
   private static final long KEPT_MILLIS = 11_000;
   private static final double USUAL_HALF_LIFE_MILLIS = 30_000;
 
-  /** The first two counts are running totals. */
-  private record Sample(long millis, long offered, long admitted, long groups, long lagMillis) {}
+  /** {@code offered} and {@code admitted} are running totals. */
+  private record Sample(long millis, long offered, long admitted, long groups, long lagMillis, boolean hasLateNode) {}
 
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
   private double limit = NO_LIMIT;
@@ -81,6 +85,7 @@ final class FlowControl {
   private long usualGroups;
   private long startedMillis;
   private long mostWereWellMillis;
+  private long queueWasShortMillis;
   private long neededMillis;
   private long laggedMillis;
 
@@ -92,8 +97,11 @@ final class FlowControl {
    * @param admitted the same
    */
   double tick(long nowMillis, ConsoleLag consoles, long waitMillis, long offered, long admitted) {
-    long lagMillis = Math.min(MOST_LAG_MILLIS, Math.max(consoles.worstMillis(), (long) (WEIGHT_OF_WAIT * waitMillis)));
-    var now = new Sample(nowMillis, offered, admitted, consoles.groups(), lagMillis);
+    long lagMillis =
+        Math.min(
+            MOST_LAG_MILLIS,
+            Math.max(consoles.worstMillis(), (long) (WEIGHT_OF_WAIT * waitMillis)));
+    var now = new Sample(nowMillis, offered, admitted, consoles.groups(), lagMillis, consoles.lateNodes() > 0);
     Sample last = samples.peekLast();
     if (last == null || nowMillis - last.millis > BREAK_MILLIS) {
       startOver(nowMillis);
@@ -104,8 +112,9 @@ final class FlowControl {
       samples.remove();
     }
     boolean isWidespread = consoles.isWidespread() || waitMillis > ConsoleLag.LATE_MILLIS;
-    boolean isLate = isWidespread || consoles.lateNodes() > 0;
-    mostWereWellMillis = isWidespread ? mostWereWellMillis : nowMillis;
+    boolean isLate = isWidespread || now.hasLateNode;
+    mostWereWellMillis = consoles.isWidespread() ? mostWereWellMillis : nowMillis;
+    queueWasShortMillis = waitMillis > ConsoleLag.LATE_MILLIS ? queueWasShortMillis : nowMillis;
     boolean isLearning = nowMillis - startedMillis < LEARNING_MILLIS;
     if (limit != NO_LIMIT) {
       steer(last, now, isWidespread);
@@ -135,6 +144,7 @@ final class FlowControl {
     usualRate = 0;
     startedMillis = nowMillis;
     mostWereWellMillis = nowMillis;
+    queueWasShortMillis = nowMillis;
   }
 
   /** It leaves out the last moments, whose effect has yet to show. */
@@ -156,7 +166,8 @@ final class FlowControl {
     double rise = (now.lagMillis - last.lagMillis) / 1000.0;
     double seconds = (now.millis - last.millis) / 1000.0;
     laggedMillis = now.lagMillis < PROMPT_MILLIS ? laggedMillis : now.millis;
-    double integral = now.millis - laggedMillis > PROMPT_FOR_MILLIS ? INTEGRAL_WHILE_PROMPT : INTEGRAL;
+    double integral =
+        now.millis - laggedMillis > PROMPT_FOR_MILLIS ? INTEGRAL_WHILE_PROMPT : INTEGRAL;
     double factor = Math.exp(-PROPORTIONAL * rise - integral * excess * seconds);
     if (isWidespread && excess > 0) {
       double lowest = Math.min(floor, Math.min(surgeRate, usualRate) / 2);
@@ -176,7 +187,9 @@ final class FlowControl {
   private boolean areCommitsToBlame(Sample now) {
     double usual = usualCeiling();
     boolean isSurge = offeredRate(500, 0) > usual && offeredRate(1600, 600) > usual;
-    return isSurge || now.millis - mostWereWellMillis > STUCK_MILLIS;
+    return (isSurge && now.hasLateNode)
+        || now.millis - mostWereWellMillis > STUCK_MILLIS
+        || now.millis - queueWasShortMillis > STANDING_MILLIS;
   }
 
   /** The nodes refuse or end newcomers themselves, which must come before refusing commits. */

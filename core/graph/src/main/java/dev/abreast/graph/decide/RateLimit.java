@@ -14,6 +14,9 @@ final class RateLimit {
   /** The bucket holds this much of a second's tokens, and may be overdrawn by twice as many. */
   private static final double BURST_SECONDS = 0.2;
 
+  /** However large they are. A loader that waits for each answer seldom sends more. */
+  private static final int LEAST_COMMITS_A_SECOND = 50;
+
   private static final long WINDOW_MILLIS = 1000;
   private static final int MOST_ORIGINS = 10_000;
 
@@ -57,10 +60,10 @@ final class RateLimit {
     return tokens > (isModest ? -2 * BURST_SECONDS * rate : 0);
   }
 
-  /** No commit costs more than a full bucket, or a huge one would shut everybody out for long. */
+  /** A commit's cost has a ceiling, so that a huge one shuts nobody out. */
   void take(long origin, long count) {
     if (rate != FlowControl.NO_LIMIT) {
-      tokens -= Math.min((double) count, BURST_SECONDS * rate);
+      tokens -= Math.min((double) count, rate / LEAST_COMMITS_A_SECOND);
       if (taken.size() < MOST_ORIGINS || taken.containsKey(origin)) {
         taken.merge(origin, count, Long::sum);
       }

@@ -25,6 +25,7 @@ class FlowControlTest {
   private long lagOfOne;
 
   private long lagOfAll;
+  private long waitMillis;
   private long nowMillis;
   private long offered;
   private long admitted;
@@ -71,7 +72,7 @@ class FlowControlTest {
     ConsoleLag each = ConsoleLag.of(groupsOfEach, lag);
     reports.add(ConsoleLag.of(groupsOfEach, lag + lagOfOne).plus(each).plus(each).plus(each));
     ConsoleLag heard = reports.size() > 2 ? reports.remove() : ConsoleLag.NONE;
-    limit.setRate(flow.tick(nowMillis, heard, 0, offered, admitted), nowMillis);
+    limit.setRate(flow.tick(nowMillis, heard, waitMillis, offered, admitted), nowMillis);
   }
 
   @ParameterizedTest
@@ -125,6 +126,14 @@ class FlowControlTest {
   }
 
   @Test
+  void theLeadersOwnQueueSetsALimitOnlyOnceItHasStood() {
+    run(20, 0);
+    waitMillis = 600;
+    assertThat(run(2.5, USUAL).refused).isZero();
+    assertThat(run(2, USUAL).refused).isPositive();
+  }
+
+  @Test
   void aCrowdIsLeftToTheNodesThatItCameTo() {
     run(20, USUAL);
     groupsOfEach *= 2;
@@ -151,10 +160,11 @@ class FlowControlTest {
   }
 
   @Test
-  void aHugeCommitShutsNobodyOutForLong() {
+  void aLoaderOfHugeCommitsIsNotRefused() {
     limit.setRate(100, 0);
-    limit.take(1, 16_000);
-    assertThat(limit.admits(2, 0)).isTrue();
-    assertThat(limit.admits(1, 100)).isTrue();
+    for (long millis = 0; millis < 5000; millis += 25) {
+      assertThat(limit.admits(1, millis)).isTrue();
+      limit.take(1, 16_000);
+    }
   }
 }

@@ -9,6 +9,9 @@ import dev.abreast.graph.decide.ConsoleLag;
 final class OwnLag {
   static final long PATIENCE = 15_000 * Timing.MILLISECOND;
 
+  /** So few consoles are not worth refusing everybody's commits. */
+  private static final int FEW_GROUPS = 60;
+
   private long promptNanos;
 
   OwnLag(long nowNanos) {
@@ -16,9 +19,10 @@ final class OwnLag {
   }
 
   ConsoleLag report(long nowNanos, int groups, long lagMillis) {
-    if (groups == 0 || lagMillis <= ConsoleLag.LATE_MILLIS) {
+    long countedMillis = groups < FEW_GROUPS ? 0 : lagMillis;
+    if (countedMillis <= ConsoleLag.LATE_MILLIS) {
       promptNanos = nowNanos;
     }
-    return ConsoleLag.of(groups, nowNanos - promptNanos < PATIENCE ? lagMillis : 0);
+    return ConsoleLag.of(groups, nowNanos - promptNanos < PATIENCE ? countedMillis : 0);
   }
 }

@@ -15,7 +15,7 @@ class OwnLagTest {
   }
 
   @Test
-  void aNodeWithNoGroupsIsNeverLate() {
-    assertThat(new OwnLag(0).report(1, 0, 900).worstMillis()).isZero();
+  void aNodeWithFewGroupsIsNeverLate() {
+    assertThat(new OwnLag(0).report(1, 59, 900).worstMillis()).isZero();
   }
 }

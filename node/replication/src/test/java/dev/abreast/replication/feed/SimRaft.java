@@ -70,6 +70,11 @@ public final class SimRaft implements AutoCloseable {
   /** What the leader's clock says. With 0, it is like one that doesn't tell. */
   long clockMillis;
 
+  /** What a leader last heard. */
+  ConsoleLag consoleLag;
+
+  DiskRoom diskRoom;
+
   private Address excluded;
   private Address starved;
   private int renewals;
@@ -237,6 +242,8 @@ public final class SimRaft implements AutoCloseable {
 
     @Override
     public void onReports(ConsoleLag consoles, DiskRoom room) {
+      consoleLag = consoles;
+      diskRoom = room;
       sequencer.onReports(consoles, room);
     }
 
