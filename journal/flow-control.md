@@ -8,7 +8,7 @@ Where the leader was the limit, it refused in fits, and too little: the rest sto
 ## The design
 
 Each node adds how late its groups are to the request for the leader's revision, which it sends four times a second. That is the backlog of apply, plus the lag that three groups in four stay within.
-The leader takes the worst node, or its own queue's wait, and steers a token bucket so that this stays at 200 ms. The excess is refused as it arrives.
+The leader takes the worst node, or its own queue's wait, and steers a token bucket so that this stays at 300 ms, or the wait at 200. The excess is refused as it arrives.
 
 | Choice | Why |
 | --- | --- |
@@ -23,7 +23,7 @@ The summaries that nodes already send would have needed no new field. But they c
 
 ## What a model changed
 
-`FlowControlTest` has one queue, whose lag is heard 250 ms late. These are its figures at 2,000 commits a second.
+`FlowControlTest` has one queue, whose lag is heard 250 ms late. These are its figures at 2,000 commits a second, with the first controller's target of 200 ms.
 
 | Scene | Change | Worst lag, ms |
 | --- | --- | --- |
@@ -45,3 +45,24 @@ Three voters and a replica shared three cores of a crowded machine. The control 
 | the first controller | 1,466 | 721 | 4,489 | 4,378 | 1,886 |
 
 Both were back to normal within 5 s. The new build took fewer commits, since long queues make large batches and refusals cost their decoding.
+
+In that rig the commits' own way is the limit. For one where the engine is, a voter and a replica served a video service's 4,000 consoles, of which nine in ten rank busy counters. Its 2,000 commits a second rose fourfold for 60 of 75 s.
+None of these builds paced groups.
+
+| Build | Ordinary p99 | Ranking p99 | Worst | Taken/s | Refusal's p99 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 0.10.0 | 1,089 | 3,736 | 10,920 | 6,800 | none |
+| the first controller | 358 | 482 | 1,506 | 2,455 | 157 |
+| with a floor that sinks slowly, a target of 300 ms and a quicker rise | 466 | 642 | 1,919 | 3,684 | 188 |
+
+Freshness costs throughput there, since an engine that is late merges more. The worst console still passed a second.
+
+## Wrong guesses
+
+- **That lag follows the rate.** A cold node is late whatever it is sent. The first controller knew no usual rate after an idle start, fell to 100 commits a second, and needed 20 s to climb back.
+- **That a quicker rise is harmless.** With 2.5 times the gain whenever the lag was under its target, the model swung up to 970 ms. It now applies only after 1.5 s under 200 ms.
+- **That any late node should count.** By reading, one costly console could have got a loader refused that waits for each answer, and one connection's burst of statements could have filled the leader's queue.
+  So a node needs 60 groups, 50 commits a second always pass, and the queue must be longer than one connection can make it, for 3 s.
+
+A cold start at 3,000 commits a second worked off its backlog in 14 s with the second controller, and in 10 s on 0.10.0, in one run each. The last of these changes came after that.
+With a replica that was stopped for nine tenths of the time, none of 6,297 commits was refused. An import of 40,000 rows beside 400 consoles finished, but was over before a limit could act, and left them 5 s behind.

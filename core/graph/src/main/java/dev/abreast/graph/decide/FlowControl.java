@@ -70,7 +70,8 @@ final class FlowControl {
   private static final double USUAL_HALF_LIFE_MILLIS = 30_000;
 
   /** {@code offered} and {@code admitted} are running totals. */
-  private record Sample(long millis, long offered, long admitted, long groups, long lagMillis, boolean hasLateNode) {}
+  private record Sample(
+      long millis, long offered, long admitted, long groups, long lagMillis, boolean hasLateNode) {}
 
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
   private double limit = NO_LIMIT;
@@ -101,7 +102,9 @@ final class FlowControl {
         Math.min(
             MOST_LAG_MILLIS,
             Math.max(consoles.worstMillis(), (long) (WEIGHT_OF_WAIT * waitMillis)));
-    var now = new Sample(nowMillis, offered, admitted, consoles.groups(), lagMillis, consoles.lateNodes() > 0);
+    var now =
+        new Sample(
+            nowMillis, offered, admitted, consoles.groups(), lagMillis, consoles.lateNodes() > 0);
     Sample last = samples.peekLast();
     if (last == null || nowMillis - last.millis > BREAK_MILLIS) {
       startOver(nowMillis);
