@@ -350,16 +350,21 @@ class FollowEdgesTest extends WithDatabase {
   }
 
   @Test
-  void aKeyOfAnotherKindOfTimeGivesNoEdge() throws Exception {
+  void aKeyOfAnotherKindOfTimeGivesAnEdgeUnlessItDependsOnTheZone() throws Exception {
     database.execute(
         """
-        CREATE TABLE days (day date PRIMARY KEY); INSERT INTO days VALUES ('2027-01-05');
-        CREATE TABLE shifts (id int PRIMARY KEY, day timestamp REFERENCES days)\
+        CREATE TABLE days (id date PRIMARY KEY); INSERT INTO days VALUES ('2027-01-05'), ('2027-01-06');
+        CREATE TABLE runs (id timestamp PRIMARY KEY); INSERT INTO runs SELECT id FROM days;
+        CREATE TABLE shifts (id int PRIMARY KEY, day timestamp REFERENCES days, run date REFERENCES runs,
+          zoned timestamptz REFERENCES days)\
         """);
     Program follower = follow().awaitOutput("Following");
-    database.execute("INSERT INTO shifts VALUES (1, '2027-01-05')");
-    awaitRows(follower, "MATCH (s:shifts) RETURN s.id", "[[1]]");
-    assertThat(follower.err()).contains("No edge: public.shifts (day)");
+    String edges = "MATCH (:shifts)-[e]->(to) RETURN type(e), to.id ORDER BY type(e)";
+    database.execute("INSERT INTO shifts VALUES (1, '2027-01-05', '2027-01-06', '2027-01-05')");
+    awaitRows(follower, edges, "[[DAY, 2027-01-05], [RUN, 2027-01-06 00:00:00]]");
+    database.execute("UPDATE shifts SET day = '2027-01-06', run = '2027-01-05'");
+    awaitRows(follower, edges, "[[DAY, 2027-01-06], [RUN, 2027-01-05 00:00:00]]");
+    assertThat(follower.err()).contains("No edge: public.shifts (zoned)");
   }
 
   @Test

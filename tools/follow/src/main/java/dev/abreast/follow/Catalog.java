@@ -50,9 +50,7 @@ record Catalog(Map<String, Catalog.Relation> tables) {
       return baseType.equals("anyenum");
     }
 
-    boolean isDated() {
-      return baseType.matches("date|timestamp|timestamptz");
-    }
+    
   }
 
   /** Each column refers to the one at the same place in {@code referred}. */

@@ -32,7 +32,11 @@ record CatalogAssumption(
     PRIMARY_KEY("primary key of %1$s"),
     /** The columns that name a row, and the constraint that has kept them unique. */
     KEY("key of %1$s"),
-    FOREIGN_KEY("foreign key on %1$s.%2$s"),
+    /** Its constraint. It may be replaced while the column keeps a known {@link #REFERENCE}. */
+FOREIGN_KEY("foreign key on %1$s.%2$s"),
+
+/** Which columns refer to which. */
+REFERENCE("foreign key's target on %1$s.%2$s"),
     /** One that holds rows. */
     PARTITION("partition of %1$s"),
     /** One that has partitions of its own. */
@@ -97,9 +101,11 @@ record CatalogAssumption(
           (SELECT oid FROM pg_constraint WHERE conindid = indexrelid AND contype IN ('p', 'u')))
         FROM tables JOIN pg_class c ON c.oid = t JOIN pg_index ON indrelid = t
         WHERE CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END
-        UNION ALL SELECT 'foreign_key', t, name, 0, '', k.oid::text
-        FROM columns JOIN pg_constraint k ON conrelid = t AND attnum = conkey[1]
-        WHERE contype = 'f' AND convalidated AND conparentid = 0
+        UNION ALL SELECT part, t, name, 0, '', detail
+          FROM columns JOIN pg_constraint k ON conrelid = t AND attnum = conkey[1],
+            LATERAL (VALUES ('foreign_key', k.oid::text),
+              ('reference', concat_ws('.', conkey, confrelid, confkey))) f(part, detail)
+          WHERE contype = 'f' AND convalidated AND conparentid = 0
         UNION ALL SELECT CASE relkind WHEN 'p' THEN 'branch' ELSE 'partition' END, t, '', part, '',
           concat_ws('.', part, attached, relpersistence) FROM parts WHERE part <> t
         UNION ALL SELECT 'enum', t, name, type, coalesce((
@@ -157,7 +163,12 @@ record CatalogAssumption(
     return facts.stream().map(CatalogAssumption::line).sorted().toList();
   }
 
-  static String subjectOf(String line) {
+  /** Whether a line has the same subject. */
+boolean isAbout(String line) { return subjectOf(line).equals(subjectOf(line())); }
+
+static String detailOf(String line) { return line.substring(line.lastIndexOf('\t') + 1); }
+
+static String subjectOf(String line) {
     return line.substring(0, line.lastIndexOf('\t'));
   }
 }

@@ -67,13 +67,13 @@ final class CatalogWatch {
    *
    * @param added the new partitions that have had rows, each with its table
    * @param rewritten the partitions that may have been unlogged for a time, each with its table
+   * @param altered the tables that a migration may have changed, each with a column that it altered
    * @param columns for each table, those whose names may have been another's
    * @param isOfAllRows whether something else may have overwritten rows in the graph
    */
   record Doubts(
       Map<Long, String> added,
-      Map<Long, String> rewritten,
-      Map<String, Set<String>> columns,
+      Map<Long, String> rewritten, Map<String, String> altered, Map<String, Set<String>> columns,
       boolean isOfAllRows) {}
 
   private record NewPartition(
@@ -98,7 +98,8 @@ final class CatalogWatch {
   private final Map<Long, String> addedPartitions = new HashMap<>();
   private final Map<Long, String> rewrittenPartitions = new HashMap<>();
   private final Map<String, Set<String>> doubtedColumns = new HashMap<>();
-  private boolean doubtsAllRows;
+  private final Map<String, String> alteredTables = new HashMap<>();
+private boolean doubtsAllRows;
   private boolean isAuditing;
   private List<CatalogAssumption> facts = List.of();
   private List<String> relied;
@@ -135,7 +136,7 @@ final class CatalogWatch {
   boolean hasDoubts() {
     return !addedPartitions.isEmpty()
         || !rewrittenPartitions.isEmpty()
-        || !doubtedColumns.isEmpty()
+        || !alteredTables.isEmpty() || !doubtedColumns.isEmpty()
         || doubtsAllRows;
   }
 
@@ -147,7 +148,7 @@ final class CatalogWatch {
     isAuditing = true;
     return new Doubts(
         Map.copyOf(addedPartitions),
-        Map.copyOf(rewrittenPartitions),
+        Map.copyOf(rewrittenPartitions), Map.copyOf(alteredTables),
         Map.copyOf(doubtedColumns),
         doubtsAllRows);
   }
@@ -202,7 +203,7 @@ final class CatalogWatch {
       List<CatalogAssumption> found = CatalogAssumption.read(connection, publication, mapping);
       requireSameDatabase(found);
       try {
-        requireNoneLost(found);
+        LostAssumptions.judge(relied, found).forEach(this::doubtValues);
         requireHarmless(found);
       } catch (CannotFollow stop) {
         throw stop.kept(); // The catalog may be changed back, but the rows stay changed.
@@ -303,25 +304,9 @@ final class CatalogWatch {
     }
   }
 
-  private void requireNoneLost(List<CatalogAssumption> found) {
-    Set<String> holding = new HashSet<>(CatalogAssumption.lines(found));
-    List<String> lost =
-        relied.stream()
-            .filter(line -> !holding.contains(line))
-            .filter(line -> !Kind.VERSION.starts(line) && !Kind.FILE.starts(line))
-            // A table's loss explains that of its columns.
-            .sorted(Comparator.comparing(line -> !Kind.TABLE.starts(line)))
-            .toList();
-    if (!lost.isEmpty()) {
-      String article = Kind.PARTITION.starts(lost.getFirst()) ? "a " : "the ";
-      throw CannotFollow.withoutNewCopy(
-          article
-              + CatalogAssumption.subjectOf(lost.getFirst())
-              + " has been dropped or changed since the copy");
-    }
-  }
+  private void doubtValues(String table, String column) { if (!isAuditing) { alteredTables.putIfAbsent(table, column); } }
 
-  private void requireHarmless(List<CatalogAssumption> found) throws SQLException {
+private void requireHarmless(List<CatalogAssumption> found) throws SQLException {
     Set<String> known = new HashSet<>(relied);
     List<CatalogAssumption> added =
         found.stream().filter(fact -> !known.contains(fact.line())).toList();
@@ -330,9 +315,7 @@ final class CatalogWatch {
     for (CatalogAssumption fact : added) {
       // ALTER COLUMN ... USING leaves no other trace.
       if (fact.kind() == Kind.VERSION && rewritten.contains(fact.table())) {
-        throw CannotFollow.withoutNewCopy(
-            "the column %s.%s has been altered and its table rewritten, which may have changed its values"
-                .formatted(fact.table(), fact.column()));
+        doubtValues(fact.table(), fact.column());
       }
       if (!isAuditing && (fact.kind() == Kind.PARTITION || fact.kind() == Kind.BRANCH)) {
         judgeNewPartition(fact);

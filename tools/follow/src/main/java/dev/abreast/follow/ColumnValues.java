@@ -28,6 +28,8 @@ final class ColumnValues {
 
   private static final int LONG_DIGITS = 18;
 
+private static final String MIDNIGHT = " 00:00:00";
+
   /** An element of an array, in quotes or bare. */
   private static final Pattern ANY_ELEMENT =
       Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"|([^\",{}]++)", Pattern.DOTALL);
@@ -84,7 +86,16 @@ final class ColumnValues {
     };
   }
 
-  /** The spaces that fill a {@code char(n)} are no part of its value. */
+  /** The text of a value that equals one of another type, as a column of this type has it. */
+static String spelledFor(Column column, String text) {
+ return switch (column.isArray() ? "text" : column.baseType()) {
+  case "date" -> text.replace(MIDNIGHT, "");
+  case "timestamp" -> text.contains(":") ? text : text.replaceFirst("^[\\d-]+\\d", "$0" + MIDNIGHT);
+  default -> text;
+ };
+}
+
+/** The spaces that fill a {@code char(n)} are no part of its value. */
   static String unpadded(String text) {
     return text.replaceFirst(" +\\z", "");
   }
@@ -192,7 +203,7 @@ final class ColumnValues {
   }
 
   /** Whether a numeric's declared precision and scale make it fit a long. */
-  private static boolean isWhole(int modifier) {
+  static boolean isWhole(int modifier) {
     int declared = modifier - Integer.BYTES;
     return modifier > 0 && (declared & 0xFFFF) == 0 && declared >> 16 <= LONG_DIGITS;
   }

@@ -137,7 +137,7 @@ final class Decoder {
       int place = i;
       boolean isSame =
           column != null
-              && column.type() == type
+              && AlikeTypes.areAlike(column.type(), type)
               && orders.stream().noneMatch(order -> order.rulesOut(sent, place));
       boolean isRead = isSame && keepsItsRole && missing.remove(column);
       places[i] = isRead ? table.columns.indexOf(column) : IGNORED;

@@ -137,7 +137,8 @@ final class DefaultMapping {
       Column referred = Objects.requireNonNull(target(key).columns().get(key.referred().get(i)));
       String type = referred.baseType();
       boolean isOfOtherType = !own.baseType().equals(type);
-      if (isOfOtherType && referred.isDated()) {
+      // Whether these are equal depends on the time zone of the session that compares them.
+if (isOfOtherType && (type.equals("timestamptz") || own.baseType().equals("timestamptz"))) {
         return false;
       }
       // A range may refer to any that covers it.

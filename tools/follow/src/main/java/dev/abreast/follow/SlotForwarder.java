@@ -111,7 +111,7 @@ final class SlotForwarder {
       reach =
           new Reach(
               bookmark.wholeLsn(),
-              "a partition has been rewritten, or a column may have lent its name to another",
+              "a table or a partition has been rewritten, or a column may have lent its name to another",
               false);
     }
     while (true) {
