@@ -113,6 +113,8 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | [A ranked hop](ranked-hops.md) | the rows that it leaves out come later in the order, and would not fail | ranks that never go against the order, and the checks of `Ranking` on each listing. `RankedHopsTest` compares it with level 6. Its list counts against the commit's memory |
 | | only the columns that it has read can bring one of those rows forward | `RacingListingsTest` and `ReadSetTest` |
 | A `CALL` that writes | running its body for one row after another is what one statement for each row would do, under the same policies | `WritingCallsTest` compares the two, and `RandomWritePoliciesTest` has such calls |
+| A constraint's condition | it gives the same for ever, and what a query gives | its own operators, a recorded log of 200 random conditions, and `ConditionsTest`, which compares the two |
+| | only a change to what it reads of an end can make an offender of an untouched edge | `RandomConstraintsTest`, against queries. It keeps a bit for each touch, and a number for each end that it checks |
 | An id with no label | no vertex with that id comes under a label that it has not tried | it reads the key that every new vertex writes, as the scan did |
 | `PlainParameters` | it reads a text as the parser does, or not at all | `PlainParametersTest`, on whole, cut and damaged texts. It keeps nothing |
 

@@ -138,6 +138,7 @@ public final class ConstraintListing {
           case Constraint.Unique unique -> unique.isKey() ? "KEY" : "PROPERTY_UNIQUENESS";
           case Constraint.Required _ -> "PROPERTY_EXISTENCE";
           case Constraint.Typed _ -> "PROPERTY_TYPE";
+          case Constraint.Check _ -> "CONDITION";
           case Constraint.FewEdges _ -> "RELATIONSHIP_COUNT";
         };
     return entityOf(constraint) + "_" + kind;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.syntax.Position;
 import dev.abreast.cypher.syntax.Words;
+import dev.abreast.model.Condition;
 import dev.abreast.model.Constraint;
 import dev.abreast.model.Constraint.Demand;
 import dev.abreast.model.Constraint.FewEdges;
@@ -15,8 +16,11 @@ import dev.abreast.model.DeclaredType;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 public record ConstraintStatement(String name, @Nullable Constraint constraint, boolean isLenient) {
   private static final int MOST_PROPERTIES = 8;
   private static final int MOST_EDGES = 100;
+
+  /** A property or a bracket, and then a test that no other is joined to. Any other token is _. */
+  private static final Pattern OF_PROPERTIES =
+      Pattern.compile(
+          "(\\w+ \\. \\w+|\\(\\)) (IS(?! NULL| NOT :)|:)(?!.* (AND|OR|XOR) )",
+          Pattern.CASE_INSENSITIVE);
 
   /**
    * Reads such a statement, or returns null if the text starts like any other.
@@ -58,23 +68,103 @@ public record ConstraintStatement(String name, @Nullable Constraint constraint, 
     boolean hasName = !words.sees("FOR (") && !words.sees("ON (") && !words.sees("IF NOT");
     String name = hasName ? ownName(words, member) : null;
     boolean isLenient = words.take("IF NOT EXISTS");
-    words.expect("FOR (");
-    boolean isOfEdges = words.take(")");
-    if (isOfEdges) {
-      words.expect(words.sees("<") ? "< - [" : "- [");
-    }
-    String variable = words.name();
-    words.expect(":");
-    String subject = storedName(words);
-    words.expect(!isOfEdges ? ")" : words.sees("] - >") ? "] - > ( )" : "] - ( )");
-    words.expect("REQUIRE");
-    Demand demand =
-        !isOfEdges && words.take("COUNT {")
-            ? fewEdges(words, variable)
-            : ofProperties(words, variable, isOfEdges);
-    Constraint constraint = new Constraint(isOfEdges, subject, demand);
+    words.expect("FOR");
+    Element first = Element.read(words, "(", ")");
+    boolean isOfEdges = words.sees("-") || words.sees("<") || first.label == null;
+    Constraint constraint = isOfEdges ? ofEdges(words, first) : ofVertices(words, first);
     return new ConstraintStatement(
         name == null ? nameFor(constraint) : name, constraint, isLenient);
+  }
+
+  /** The variable and the label or type in a pair of brackets. */
+  private record Element(@Nullable String variable, @Nullable String label, Position position) {
+    static Element read(Words words, String open, String close) {
+      words.expect(open);
+      Position position = words.position();
+      var element =
+          new Element(
+              words.seesName() ? words.name() : null,
+              words.take(":") ? storedName(words) : null,
+              position);
+      words.expect(close);
+      return element;
+    }
+
+    String subject() {
+      if (label == null) {
+        throw position.bad("a constraint needs a label or a type here");
+      }
+      return label;
+    }
+
+    boolean isBare() {
+      return variable == null && label == null;
+    }
+  }
+
+  private static Constraint ofVertices(Words words, Element vertex) {
+    words.expect("REQUIRE");
+    Demand demand;
+    if (words.take("COUNT {")) {
+      demand = fewEdges(words, vertex.variable);
+    } else if (isOfProperties(words)) {
+      demand = ofProperties(words, vertex.variable, false);
+    } else {
+      demand = check(words, Collections.singletonList(vertex.variable), List.of());
+    }
+    return new Constraint(false, vertex.subject(), demand);
+  }
+
+  private static Constraint ofEdges(Words words, Element left) {
+    boolean pointsLeft = words.take("<");
+    words.expect("-");
+    Element edge = Element.read(words, "[", "]");
+    words.expect("-");
+    boolean pointsRight = !pointsLeft && words.take(">");
+    Element right = Element.read(words, "(", ")");
+    if (!pointsLeft && !pointsRight && !(left.isBare() && right.isBare())) {
+      throw left.position.bad(
+          "an edge whose ends are named needs a direction, as in (a)-[r:ON]->(b)");
+    }
+    words.expect("REQUIRE");
+    List<Element> sides = List.of(edge, pointsLeft ? right : left, pointsLeft ? left : right);
+    if (left.isBare() && right.isBare() && isOfProperties(words)) {
+      return new Constraint(true, edge.subject(), ofProperties(words, edge.variable, true));
+    }
+    List<Condition> premises = new ArrayList<>();
+    for (int i = 1; i < sides.size(); i++) {
+      String label = sides.get(i).label;
+      if (label != null) {
+        premises.add(new Condition.HasLabel(ConditionReader.SIDES.get(i), label));
+      }
+    }
+    List<@Nullable String> names =
+        Arrays.asList(edge.variable, sides.get(1).variable, sides.get(2).variable);
+    return new Constraint(true, edge.subject(), check(words, names, premises));
+  }
+
+  /** Whether the rest asks one thing of some properties, as {@code x.a IS UNIQUE} does. */
+  private static boolean isOfProperties(Words words) {
+    int start = words.place();
+    List<String> parts = new ArrayList<>();
+    while (!words.isAtEnd()) {
+      int place = words.place();
+      words.skip();
+      String part = words.textSince(place);
+      parts.add(part.startsWith("(") ? "()" : part.matches("\\w+|[.:]") ? part : "_");
+    }
+    words.goBackTo(start);
+    return OF_PROPERTIES.matcher(String.join(" ", parts)).lookingAt();
+  }
+
+  private static Demand check(Words words, List<@Nullable String> names, List<Condition> premises) {
+    Position position = words.position();
+    int start = words.place();
+    do {
+      words.skip();
+    } while (!words.isAtEnd());
+    return new Constraint.Check(
+        ConditionReader.read(words.textSince(start), position, names, premises));
   }
 
   private static String nameFor(Constraint constraint) {
@@ -82,7 +172,7 @@ public record ConstraintStatement(String name, @Nullable Constraint constraint, 
     return "constraint_" + UUID.nameUUIDFromBytes(text).toString().substring(0, 8);
   }
 
-  private static Demand fewEdges(Words words, String variable) {
+  private static Demand fewEdges(Words words, @Nullable String variable) {
     words.expect("(");
     expectVariable(words, variable);
     words.expect(")");
@@ -93,7 +183,7 @@ public record ConstraintStatement(String name, @Nullable Constraint constraint, 
     return new FewEdges(type, isOutgoing, words.number(0, MOST_EDGES));
   }
 
-  private static Demand ofProperties(Words words, String variable, boolean isOfEdges) {
+  private static Demand ofProperties(Words words, @Nullable String variable, boolean isOfEdges) {
     Position start = words.position();
     List<String> properties = properties(words, variable);
     boolean isSingle = properties.size() == 1;
@@ -118,7 +208,7 @@ public record ConstraintStatement(String name, @Nullable Constraint constraint, 
     return new Unique(properties, isKey);
   }
 
-  private static List<String> properties(Words words, String variable) {
+  private static List<String> properties(Words words, @Nullable String variable) {
     List<String> names = new ArrayList<>();
     boolean isList = words.take("(");
     do {
@@ -153,10 +243,12 @@ public record ConstraintStatement(String name, @Nullable Constraint constraint, 
     }
   }
 
-  private static void expectVariable(Words words, String variable) {
+  private static void expectVariable(Words words, @Nullable String variable) {
     Position position = words.position();
     if (!words.name().equals(variable)) {
-      throw position.bad("expected the pattern's variable, " + Literals.quote(variable));
+      throw position.bad(
+          "expected the pattern's variable"
+              + (variable == null ? "" : ", " + Literals.quote(variable)));
     }
   }
 
@@ -177,7 +269,7 @@ public record ConstraintStatement(String name, @Nullable Constraint constraint, 
     return storable(words.name(), position);
   }
 
-  private static String storable(String name, Position position) {
+  static String storable(String name, Position position) {
     if (name.isEmpty()
         || name.charAt(0) == 0
         || name.getBytes(UTF_8).length > Limits.NAME_BYTES
@@ -200,7 +292,12 @@ public record ConstraintStatement(String name, @Nullable Constraint constraint, 
         .formatted(
             Literals.backquote(name),
             isLenient ? " IF NOT EXISTS" : "",
-            constraint.isOfEdges() ? "()-[x:" + subject + "]-()" : "(x:" + subject + ")",
+            (!constraint.isOfEdges()
+                    ? "(x:%s)"
+                    : constraint.demand() instanceof Constraint.Check
+                        ? "(a)-[x:%s]->(b)"
+                        : "()-[x:%s]-()")
+                .formatted(subject),
             textOf(constraint.demand()));
   }
 
@@ -211,6 +308,7 @@ public record ConstraintStatement(String name, @Nullable Constraint constraint, 
             .collect(Collectors.joining(", ", "(", ")"));
     return switch (demand) {
       case Unique unique -> properties + (unique.isKey() ? " IS KEY" : " IS UNIQUE");
+      case Constraint.Check check -> ConditionText.of(check.condition());
       case Required _ -> properties + " IS NOT NULL";
       case Typed typed -> properties + " IS :: " + typed.type();
       case FewEdges(String type, boolean isOutgoing, int most) ->

@@ -28,6 +28,10 @@ final class ConstraintStatementTest {
           (l:Load) REQUIRE l.tons IS :: float|INT                ~ (x:`Load`) REQUIRE (x.`tons`) IS :: INTEGER | FLOAT
           (l:Load) REQUIRE l.at IS TYPED ZONED  DATETIME         ~ (x:`Load`) REQUIRE (x.`at`) IS :: ZONED DATETIME
           (l:Load) REQUIRE l.tags :: LIST<STRING NOT NULL>       ~ (x:`Load`) REQUIRE (x.`tags`) IS :: LIST<STRING>
+          (l:Load) REQUIRE l.state IN ['a', "b's"] AND l.n > -1  ~ (x:`Load`) REQUIRE ((x.`state` IN ['a', 'b\\'s']) AND (x.`n` > -1))
+          (l:Load) REQUIRE l.n IS NULL OR l.n IS :: INTEGER      ~ (x:`Load`) REQUIRE ((x.`n` IS NULL) OR (x.`n` IS :: INTEGER))
+          (l:Load) REQUIRE l.due < date('2030-01-01')            ~ (x:`Load`) REQUIRE (x.`due` < date('2030-01-01'))
+          (t)<-[:ON]-(l:Load) REQUIRE l.tenant = t.tenant        ~ (a)-[x:`ON`]->(b) REQUIRE ((NOT (a:`Load`)) OR (a.`tenant` = b.`tenant`))
           (l:Load) REQUIRE COUNT{(l)<-[:ON]-()}<=1               ~ (x:`Load`) REQUIRE COUNT { (x)<-[:`ON`]-() } <= 1
           """)
   void eachSpellingHasOneTextThatReadsTheSame(String given, String text) {
@@ -55,6 +59,16 @@ final class ConstraintStatementTest {
           FOR (t:T) REQUIRE t.a IS :: INTEGER NOT NULL           ~ IS NOT NULL
           FOR (t:T) REQUIRE COUNT { (t)-[:ON]->() } <= 101       ~ from 0 to 100
           FOR (t:T) REQUIRE COUNT { (t)-[:ON]->() } = 1          ~ expected '<='
+          FOR (t:T) REQUIRE t.a < timestamp()                    ~ cannot use the clock
+          FOR (t:T) REQUIRE toLower(t.a) = t.a                   ~ cannot use toLower()
+          FOR (t:T) REQUIRE EXISTS { (t)-->() }                  ~ cannot use a pattern
+          FOR (t:T) REQUIRE t.a = $a                             ~ takes no parameter
+          FOR (t:T) REQUIRE t.a > u.a                            ~ column 43: `u` is not defined
+          FOR (t:T) REQUIRE t.a > 1; DROP CONSTRAINT a           ~ unexpected
+          FOR (t:T) REQUIRE                                      ~ end of the query
+          FOR (a)-[:T]-(b) REQUIRE a.n = b.n                     ~ needs a direction
+          FOR (a)-[:T]->(a) REQUIRE a.n = 1                      ~ already defined
+          FOR (a)-[r]->(b) REQUIRE a.n = b.n                     ~ a label or a type
           FOR ()-[t:T]-() REQUIRE (t.a, t.b) IS UNIQUE           ~ an edge's has one
           FOR (t:T) REQUIRE t.a IS UNIQUE; DROP CONSTRAINT a     ~ each statement by itself
           """)

@@ -23,6 +23,12 @@ final class ConstrainedCommits {
     Case(String declaration, String offenders) {
       this(parse(declaration), offenders + " RETURN 1");
     }
+
+    static Case ofCondition(String pattern, String condition) {
+      return new Case(
+          pattern + " REQUIRE " + condition,
+          "MATCH %s WHERE NOT coalesce(%s, false)".formatted(pattern, condition));
+    }
   }
 
   private static final String PAIRS = "MATCH (x:A), (y:A) WHERE x <> y AND ";
@@ -52,7 +58,11 @@ final class ConstrainedCommits {
           new Case("()-[x:T]-() REQUIRE x.q IS NOT NULL", "MATCH ()-[x:T]->() WHERE x.q IS NULL"),
           new Case(
               "()-[x:T]-() REQUIRE x.p :: INTEGER",
-              "MATCH ()-[x:T]->() WHERE NOT (x.p IS :: INTEGER)"));
+              "MATCH ()-[x:T]->() WHERE NOT (x.p IS :: INTEGER)"),
+          Case.ofCondition("(x:A)", "x.p IS NULL OR x.p IN [1, 2, '1'] OR x.p > x.id"),
+          Case.ofCondition("(x:B)", "NOT x:C OR x.q IS NOT NULL"),
+          Case.ofCondition("(a)-[x:T]->(b)", "coalesce(a.p = b.p, x.q > 1, true)"),
+          Case.ofCondition("(a:A)<-[:U]-(b)", "b:A OR b:C OR a.q <> 1"));
 
   private static final List<Object> VALUES =
       Arrays.asList(

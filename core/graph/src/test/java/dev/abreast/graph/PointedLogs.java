@@ -27,6 +27,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -71,7 +72,24 @@ final class PointedLogs {
                 TenantLogs::shares));
     all.put("many labels", PointedLogs::manyLabels);
     all.put("constraints", PointedLogs::constraints);
+    all.put("conditions", PointedLogs::conditions);
     return all;
+  }
+
+  private static void conditions(RecordedLog log) {
+    var random = new SplittableRandom(0);
+    var vertex = new VertexId("A", 1L);
+    Consumer<ConstraintCommand> send = command -> log.entry(List.of(command.asCommit(Commit.of())));
+    for (int i = 0; i < 200; i++) {
+      Constraint constraint = RandomConditions.constraintOf(RandomConditions.next(random));
+      send.accept(new ConstraintCommand.Try(constraint));
+      send.accept(new ConstraintCommand.Add("c", constraint, false, log.graph.revision(), ""));
+      for (int put = 0; put < 6; put++) {
+        log.commit(new Change.Put(vertex, Update.setting(RandomConditions.properties(random))));
+      }
+      log.commit(new Change.Delete(vertex));
+      send.accept(new ConstraintCommand.Drop("c", false));
+    }
   }
 
   /** Each is on trial a few times, and is then adopted on no data beside the one before it. */

@@ -49,6 +49,14 @@ public record Constraint(boolean isOfEdges, String subject, Demand demand) {
     }
   }
 
+  /** A condition is true of each element. It needs feature level 12. */
+  public record Check(Condition condition) implements Demand {
+    @Override
+    public List<String> properties() {
+      return condition.propertiesOf(Condition.Side.OWN);
+    }
+  }
+
   /** The message of a refusal by the constraint with this name. */
   public static String refusal(String name, String offence) {
     return BEFORE_NAME + name + AFTER_NAME + ": " + offence;

@@ -37,7 +37,7 @@ final class ConstraintsTest extends WithTenants {
       assertThat(shell.script(manual.examples().getFirst().text(), at(1), admin).result())
           .contains("3 rows", "CREATE CONSTRAINT `plate` FOR");
       watcher.next(
-          push -> rows(push).equals(quoted("[['one_truck'],['plate'],['since'],['tons']]")));
+          push -> rows(push).equals(quoted("[['one_truck'],['plate'],['tenant'],['tons']]")));
     }
     commit(PLATE.formatted(1));
     String refusal = manual.examples().get(1).text().strip();

@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It takes a snapshot of the database, and reads the stream from the graph's place up to that
  * snapshot without applying it. A new partition must then have as many rows as the stream gave it.
  * In a rewritten one each row must be as the stream left it, or else as the graph has it, and its
- * table must have lost none. The same goes for a table that was rewritten as a column was altered. A column whose name may have meant another in the stream must have the
- * values that the stream left.
+ * table must have lost none. The same goes for a table that was rewritten as a column was altered.
+ * A column whose name may have meant another in the stream must have the values that the stream
+ * left.
  */
 final class Audit implements RowChanges {
   private static final long WAIT_MILLIS = 250;
@@ -242,7 +243,8 @@ final class Audit implements RowChanges {
     if (rows != null && snapshot.shows(decoder.transaction())) {
       streamedBytes -= rows.heapBytes();
       change.accept(rows);
-      doubtsEarlierStates |= isAltered(table) || doubts.columns().containsKey(table.relation.name());
+      doubtsEarlierStates |=
+          isAltered(table) || doubts.columns().containsKey(table.relation.name());
       streamedBytes += rows.heapBytes();
       if (streamedBytes > MOST_STREAMED_BYTES) {
         StreamedRows largest =
@@ -377,9 +379,12 @@ final class Audit implements RowChanges {
   }
 
   private boolean isRewritten(Table table) {
-    return isAltered(table) || doubts.rewritten().containsValue(table.relation.name()); }
+    return isAltered(table) || doubts.rewritten().containsValue(table.relation.name());
+  }
 
-private boolean isAltered(Table table) { return doubts.altered().containsKey(table.relation.name()); }
+  private boolean isAltered(Table table) {
+    return doubts.altered().containsKey(table.relation.name());
+  }
 
   private void comparePage(Table table) {
     if (page.isEmpty()) {
@@ -423,9 +428,12 @@ private boolean isAltered(Table table) { return doubts.altered().containsKey(tab
 
   private void require(boolean holds, Table table) {
     if (!holds && isAltered(table)) {
- String name = table.relation.name();
- throw CannotFollow.withoutNewCopy("the column %s.%s has been altered, and the table's rows now differ from the graph's".formatted(name, doubts.altered().get(name))).kept();
- } else if (!holds && !isRewritten(table) && !doubts.isOfAllRows()) {
+      String name = table.relation.name();
+      throw CannotFollow.withoutNewCopy(
+              "the column %s.%s has been altered, and the table's rows now differ from the graph's"
+                  .formatted(name, doubts.altered().get(name)))
+          .kept();
+    } else if (!holds && !isRewritten(table) && !doubts.isOfAllRows()) {
       throw otherValues(table.relation.name());
     } else if (!holds) {
       String cause =

@@ -49,8 +49,6 @@ record Catalog(Map<String, Catalog.Relation> tables) {
     boolean isEnum() {
       return baseType.equals("anyenum");
     }
-
-    
   }
 
   /** Each column refers to the one at the same place in {@code referred}. */

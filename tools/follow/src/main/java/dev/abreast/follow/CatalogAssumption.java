@@ -33,10 +33,10 @@ record CatalogAssumption(
     /** The columns that name a row, and the constraint that has kept them unique. */
     KEY("key of %1$s"),
     /** Its constraint. It may be replaced while the column keeps a known {@link #REFERENCE}. */
-FOREIGN_KEY("foreign key on %1$s.%2$s"),
+    FOREIGN_KEY("foreign key on %1$s.%2$s"),
 
-/** Which columns refer to which. */
-REFERENCE("foreign key's target on %1$s.%2$s"),
+    /** Which columns refer to which. */
+    REFERENCE("foreign key's target on %1$s.%2$s"),
     /** One that holds rows. */
     PARTITION("partition of %1$s"),
     /** One that has partitions of its own. */
@@ -164,11 +164,15 @@ REFERENCE("foreign key's target on %1$s.%2$s"),
   }
 
   /** Whether a line has the same subject. */
-boolean isAbout(String line) { return subjectOf(line).equals(subjectOf(line())); }
+  boolean isAbout(String line) {
+    return subjectOf(line).equals(subjectOf(line()));
+  }
 
-static String detailOf(String line) { return line.substring(line.lastIndexOf('\t') + 1); }
+  static String detailOf(String line) {
+    return line.substring(line.lastIndexOf('\t') + 1);
+  }
 
-static String subjectOf(String line) {
+  static String subjectOf(String line) {
     return line.substring(0, line.lastIndexOf('\t'));
   }
 }

@@ -7,7 +7,6 @@ import dev.abreast.follow.CatalogAssumption.Kind;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -73,7 +72,9 @@ final class CatalogWatch {
    */
   record Doubts(
       Map<Long, String> added,
-      Map<Long, String> rewritten, Map<String, String> altered, Map<String, Set<String>> columns,
+      Map<Long, String> rewritten,
+      Map<String, String> altered,
+      Map<String, Set<String>> columns,
       boolean isOfAllRows) {}
 
   private record NewPartition(
@@ -99,7 +100,7 @@ final class CatalogWatch {
   private final Map<Long, String> rewrittenPartitions = new HashMap<>();
   private final Map<String, Set<String>> doubtedColumns = new HashMap<>();
   private final Map<String, String> alteredTables = new HashMap<>();
-private boolean doubtsAllRows;
+  private boolean doubtsAllRows;
   private boolean isAuditing;
   private List<CatalogAssumption> facts = List.of();
   private List<String> relied;
@@ -136,7 +137,8 @@ private boolean doubtsAllRows;
   boolean hasDoubts() {
     return !addedPartitions.isEmpty()
         || !rewrittenPartitions.isEmpty()
-        || !alteredTables.isEmpty() || !doubtedColumns.isEmpty()
+        || !alteredTables.isEmpty()
+        || !doubtedColumns.isEmpty()
         || doubtsAllRows;
   }
 
@@ -148,7 +150,8 @@ private boolean doubtsAllRows;
     isAuditing = true;
     return new Doubts(
         Map.copyOf(addedPartitions),
-        Map.copyOf(rewrittenPartitions), Map.copyOf(alteredTables),
+        Map.copyOf(rewrittenPartitions),
+        Map.copyOf(alteredTables),
         Map.copyOf(doubtedColumns),
         doubtsAllRows);
   }
@@ -304,9 +307,13 @@ private boolean doubtsAllRows;
     }
   }
 
-  private void doubtValues(String table, String column) { if (!isAuditing) { alteredTables.putIfAbsent(table, column); } }
+  private void doubtValues(String table, String column) {
+    if (!isAuditing) {
+      alteredTables.putIfAbsent(table, column);
+    }
+  }
 
-private void requireHarmless(List<CatalogAssumption> found) throws SQLException {
+  private void requireHarmless(List<CatalogAssumption> found) throws SQLException {
     Set<String> known = new HashSet<>(relied);
     List<CatalogAssumption> added =
         found.stream().filter(fact -> !known.contains(fact.line())).toList();

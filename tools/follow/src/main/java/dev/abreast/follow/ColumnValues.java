@@ -28,7 +28,7 @@ final class ColumnValues {
 
   private static final int LONG_DIGITS = 18;
 
-private static final String MIDNIGHT = " 00:00:00";
+  private static final String MIDNIGHT = " 00:00:00";
 
   /** An element of an array, in quotes or bare. */
   private static final Pattern ANY_ELEMENT =
@@ -87,15 +87,16 @@ private static final String MIDNIGHT = " 00:00:00";
   }
 
   /** The text of a value that equals one of another type, as a column of this type has it. */
-static String spelledFor(Column column, String text) {
- return switch (column.isArray() ? "text" : column.baseType()) {
-  case "date" -> text.replace(MIDNIGHT, "");
-  case "timestamp" -> text.contains(":") ? text : text.replaceFirst("^[\\d-]+\\d", "$0" + MIDNIGHT);
-  default -> text;
- };
-}
+  static String spelledFor(Column column, String text) {
+    return switch (column.isArray() ? "text" : column.baseType()) {
+      case "date" -> text.replace(MIDNIGHT, "");
+      case "timestamp" ->
+          text.contains(":") ? text : text.replaceFirst("^[\\d-]+\\d", "$0" + MIDNIGHT);
+      default -> text;
+    };
+  }
 
-/** The spaces that fill a {@code char(n)} are no part of its value. */
+  /** The spaces that fill a {@code char(n)} are no part of its value. */
   static String unpadded(String text) {
     return text.replaceFirst(" +\\z", "");
   }

@@ -138,7 +138,7 @@ final class DefaultMapping {
       String type = referred.baseType();
       boolean isOfOtherType = !own.baseType().equals(type);
       // Whether these are equal depends on the time zone of the session that compares them.
-if (isOfOtherType && (type.equals("timestamptz") || own.baseType().equals("timestamptz"))) {
+      if (isOfOtherType && (type.equals("timestamptz") || own.baseType().equals("timestamptz"))) {
         return false;
       }
       // A range may refer to any that covers it.

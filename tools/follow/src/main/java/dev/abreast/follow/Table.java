@@ -205,7 +205,12 @@ final class Table {
       }
       Column own = columns.get(part.place());
       boolean isPadded = own.baseType().equals("bpchar") && !own.isArray();
-      parts.add(ColumnValues.id(part.column(), isPadded ? ColumnValues.unpadded(text) : ColumnValues.spelledFor(part.column(), text)));
+      parts.add(
+          ColumnValues.id(
+              part.column(),
+              isPadded
+                  ? ColumnValues.unpadded(text)
+                  : ColumnValues.spelledFor(part.column(), text)));
     }
     return new VertexId(end.label(), Ids.of(parts));
   }
@@ -264,7 +269,9 @@ final class Table {
         row[property.place()] = value.toString();
       } else if (value == null
           || (row[property.place()] instanceof String text
-              && !property.values().isKey(ColumnValues.spelledFor(columns.get(property.place()), text), value))) {
+              && !property
+                  .values()
+                  .isKey(ColumnValues.spelledFor(columns.get(property.place()), text), value))) {
         return false;
       }
     }

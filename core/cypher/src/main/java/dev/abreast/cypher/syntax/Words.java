@@ -36,6 +36,11 @@ public final class Words {
     return at;
   }
 
+  /** Returns to an earlier {@link #place}. */
+  public void goBackTo(int place) {
+    at = place;
+  }
+
   public Position position() {
     return Position.of(tokens.get(at));
   }

@@ -24,6 +24,9 @@ public final class ConstraintCodec {
   private static final int TYPED = 2;
   private static final int FEW_EDGES = 3;
 
+  /** From feature level 12. */
+  private static final int CHECK = 4;
+
   private ConstraintCodec() {}
 
   public static void write(Constraint constraint, Bytes out) {
@@ -34,6 +37,7 @@ public final class ConstraintCodec {
         properties.forEach(name -> write(name, out));
         out.writeByte(isKey ? 1 : 0);
       }
+      case Constraint.Check check -> ConditionCodec.write(check.condition(), out.writeByte(CHECK));
       case Required(String property) -> write(property, out.writeByte(REQUIRED));
       case Typed(String property, DeclaredType type) ->
           write(type.toString(), write(property, out.writeByte(TYPED)));
@@ -42,7 +46,7 @@ public final class ConstraintCodec {
     }
   }
 
-  private static Bytes write(String text, Bytes out) {
+  static Bytes write(String text, Bytes out) {
     return out.writeSized(text.getBytes(UTF_8));
   }
 
@@ -55,6 +59,7 @@ public final class ConstraintCodec {
       case UNIQUE ->
           new Unique(
               Stream.generate(in::readString).limit(in.readVarint()).toList(), in.readByte() != 0);
+      case CHECK -> new Constraint.Check(ConditionCodec.read(in));
       case REQUIRED -> new Required(in.readString());
       case TYPED -> new Typed(in.readString(), DeclaredType.parse(in.readString()));
       case FEW_EDGES -> new FewEdges(in.readString(), in.readByte() != 0, in.readVarint());

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.abreast.cypher.ConstraintStatement;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Estimates;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.graph.index.PropertyIndex;
@@ -74,8 +75,21 @@ public sealed interface ConstraintCommand {
     CommitCodec codec = new CommitCodec();
     // A retry is the same commit, whatever its scan has found.
     codec.commandConstraints(
-        encode(this), encode(this instanceof Add add ? add.after(0, "") : this));
+        encode(this), encode(this instanceof Add add ? add.after(0, "") : this), levelNeeded());
     return codec.finish(rest);
+  }
+
+  private FeatureLevel levelNeeded() {
+    Constraint constraint =
+        switch (this) {
+          case Build build -> build.constraint;
+          case Try trial -> trial.constraint;
+          case Add add -> add.constraint;
+          case Drop _ -> null;
+        };
+    return constraint != null && constraint.demand() instanceof Constraint.Check
+        ? FeatureLevel.WITH_CONDITIONS
+        : FeatureLevel.EIGHT;
   }
 
   private static byte[] encode(ConstraintCommand command) {

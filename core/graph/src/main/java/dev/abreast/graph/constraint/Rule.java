@@ -10,6 +10,8 @@ import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.index.ElementWalk;
 import dev.abreast.graph.layout.LongValue;
 import dev.abreast.graph.layout.Values;
+import dev.abreast.model.Condition;
+import dev.abreast.model.Condition.Side;
 import dev.abreast.model.Constraint;
 import dev.abreast.model.Constraint.FewEdges;
 import dev.abreast.model.Constraint.Required;
@@ -19,13 +21,15 @@ import dev.abreast.model.Update;
 import dev.abreast.protocol.ValueJson;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** A constraint, prepared for a graph in which certain labels share a vertex. It is immutable. */
 public final class Rule {
-  private static final Name ID = Name.of("id");
+  static final Name ID = Name.of("id");
   private static final int SHOWN_CHARS = 80;
+  private static final int SHOWN_PROPERTIES = 4;
 
   /**
    * Where some of its elements are found.
@@ -37,6 +41,9 @@ public final class Rule {
    */
   record Home(Name name, @Nullable Name mark, @Nullable IndexDefinition index) {}
 
+  /** The properties and the labels that a condition reads of one end of an edge. */
+  record End(boolean isStart, List<Name> properties, List<String> labels) {}
+
   public final Constraint constraint;
   final List<Name> properties;
   final List<Home> homes;
@@ -46,6 +53,11 @@ public final class Rule {
 
   /** The type of the edges that it counts, or else its subject. */
   private final Name counted;
+
+  private final @Nullable Formula formula;
+
+  /** What its condition reads of each end of an edge, if it reads anything there. */
+  final List<End> ends = new ArrayList<>();
 
   public Rule(Constraint constraint, OtherLabels labels) {
     this(constraint, homesOf(constraint, labels));
@@ -58,12 +70,52 @@ public final class Rule {
     idAt = constraint.isOfEdges() ? -1 : properties.indexOf(ID);
     Name subject = Name.of(constraint.subject());
     counted = constraint.demand() instanceof FewEdges few ? Name.of(few.type()) : subject;
+    Condition condition =
+        constraint.demand() instanceof Constraint.Check check ? check.condition() : null;
+    formula = condition == null ? null : Formula.compile(condition, constraint.isOfEdges());
+    if (condition != null) {
+      addEnd(condition, Side.START);
+      addEnd(condition, Side.END);
+    }
     homes =
         takesIndexes(constraint)
             ? bare.stream()
                 .map(home -> new Home(home.name, home.mark, indexIn(home.name, home.mark)))
                 .toList()
             : bare;
+  }
+
+  private void addEnd(Condition condition, Side side) {
+    var end =
+        new End(
+            side == Side.START,
+            condition.propertiesOf(side).stream().map(Name::of).toList(),
+            condition.labelsOf(side));
+    if (!end.properties.isEmpty() || !end.labels.isEmpty()) {
+      ends.add(end);
+    }
+  }
+
+  /** Whether its condition tests the labels of its own vertex. */
+  boolean testsLabels() {
+    return constraint.demand() instanceof Constraint.Check check
+        && !check.condition().labelsOf(Side.OWN).isEmpty();
+  }
+
+  /**
+   * Whether an update of a vertex may make offenders of the edges that start there, or that end
+   * there.
+   */
+  public boolean mayBeBrokenAtEnd(Update update, boolean isStart) {
+    return ends.stream()
+        .anyMatch(end ->
+            end.isStart == isStart
+                && (update.replace()
+                    || end.labels.stream().anyMatch(update.labels()::containsKey)
+                    || end.properties.stream()
+                        .map(Name::text)
+                        .anyMatch(name ->
+                            update.set().containsKey(name) || update.add().containsKey(name))));
   }
 
   /** The homes of every constraint with this one's subject, with no indexes. */
@@ -134,6 +186,7 @@ public final class Rule {
   public boolean mayBeBrokenBy(Update update) {
     boolean mayBreak =
         idAt >= 0
+            || formula != null
             || constraint.demand() instanceof Required
             || (constraint.demand() instanceof Unique unique && unique.isKey());
     for (Name name : properties) {
@@ -146,6 +199,8 @@ public final class Rule {
   public @Nullable String faultOf(Element element) {
     return switch (constraint.demand()) {
       case Required _ -> missingIn(element);
+      case Constraint.Check check ->
+          meets(element) ? null : "fails its condition" + valuesIn(check.condition(), element);
       case Unique unique -> unique.isKey() ? missingIn(element) : null;
       case Typed(String name, var type) -> {
         Object value = value(element, 0, !type.lists().isEmpty());
@@ -162,6 +217,36 @@ public final class Rule {
                   + most
               : null;
     };
+  }
+
+  /** Whether its condition is true of an element. */
+  boolean meets(Element element) {
+    return Boolean.TRUE.equals(Objects.requireNonNull(formula).of(element));
+  }
+
+  /** The first few properties that a condition reads, for a message. */
+  private String valuesIn(Condition condition, Element element) {
+    var text = new StringJoiner(", ", " with ", "").setEmptyValue("");
+    condition
+        .parts()
+        .filter(Condition.Property.class::isInstance)
+        .map(Condition.Property.class::cast)
+        .distinct()
+        .limit(SHOWN_PROPERTIES)
+        .forEach(read -> {
+          String owner =
+              switch (read.side()) {
+                case OWN -> "";
+                case START -> "its start's ";
+                case END -> "its end's ";
+              };
+          text.add(
+              owner
+                  + read.name()
+                  + " = "
+                  + shown(Formula.compile(read, constraint.isOfEdges()).of(element)));
+        });
+    return text.toString();
   }
 
   private @Nullable String missingIn(Element element) {

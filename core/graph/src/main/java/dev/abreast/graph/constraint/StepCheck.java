@@ -98,6 +98,7 @@ public final class StepCheck {
   private final KeyHolders holders;
   private final EdgeEnds ends = new EdgeEnds();
   private final Visitor checker = this::check;
+  private final List<ChangedEnds> changedEnds = new ArrayList<>();
   private Triggers triggers;
 
   /** For each change, how many touches the step had made by its end. */
@@ -153,6 +154,11 @@ public final class StepCheck {
     claimCounts = new int[constraints.size()];
     holders = new KeyHolders(data, proved::contains);
     triggers = new Triggers(store, labels, constraints);
+    for (int number = 0; number < constraints.size(); number++) {
+      if (!rule(number).ends.isEmpty()) {
+        changedEnds.add(new ChangedEnds(number, rule(number), touches, data));
+      }
+    }
   }
 
   /** Notes which of the indexes the node has now. */
@@ -165,6 +171,7 @@ public final class StepCheck {
   /** Checks no more than the first so many constraints from now on. */
   public void keepFirst(int count) {
     constraints = constraints.subList(0, count);
+    changedEnds.removeIf(each -> each.number >= count);
     triggers = new Triggers(store, labels, constraints);
   }
 
@@ -174,6 +181,7 @@ public final class StepCheck {
     adoptedKeys.clear();
     changeEnds.clear();
     changeEnds.trim(KEPT_ROOM);
+    changedEnds.forEach(ChangedEnds::beginStep);
   }
 
   /** Returns whether the change touched anything. */
@@ -210,6 +218,13 @@ public final class StepCheck {
           adoptedKeys.add(trigger);
         }
       }
+    }
+  }
+
+  /** Notes the last touch, which was this edit, for the rules that read the ends of edges. */
+  public void noteEnds(PropertyChange edit) {
+    for (int i = 0; i < changedEnds.size(); i++) {
+      changedEnds.get(i).note(edit);
     }
   }
 
@@ -254,6 +269,14 @@ public final class StepCheck {
     overlooks = null;
     element.forget();
     visitAll(0, constraints.size(), checker);
+    for (int i = 0; i < changedEnds.size(); i++) {
+      ChangedEnds each = changedEnds.get(i);
+      Offence offence =
+          offences.containsKey(each.number) ? null : each.check(element, changeEnds.size());
+      if (offence != null) {
+        offences.put(each.number, offence);
+      }
+    }
     if (claimCount > MOST_CLAIMS) {
       compareClaimsInPasses();
     } else if (claimCount > 0) {

@@ -3,6 +3,7 @@ package dev.abreast.graph.constraint;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.constraint.Rule.Home;
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.layout.Properties;
@@ -19,6 +20,10 @@ final class StoredElement implements Element {
 
   private final Properties properties = new Properties();
   private final Cursor edges = new Cursor();
+
+  /** For an edge's start and its end. They are made when a rule first asks for them. */
+  private final @Nullable StoredElement[] ends = new StoredElement[2];
+
   private boolean isEdge;
   private boolean isKnownToExist;
   long handle;
@@ -47,6 +52,34 @@ final class StoredElement implements Element {
   /** For the writer's snapshot, whose data have changed. */
   void forget() {
     isKnownToExist = false;
+    for (StoredElement end : ends) {
+      if (end != null) {
+        end.forget();
+      }
+    }
+  }
+
+  @Override
+  public Element end(boolean isStart) {
+    int place = isStart ? 0 : 1;
+    StoredElement end = ends[place];
+    if (end == null) {
+      end = new StoredElement(data);
+      ends[place] = end;
+    }
+    int vertex = isStart ? data.from(handle) : data.to(handle);
+    if (!end.isKnownToExist || end.handle != vertex) {
+      end.handle = vertex;
+      end.isKnownToExist = end.loadVertex();
+    }
+    return end;
+  }
+
+  @Override
+  public boolean hasLabel(String label) {
+    String first = data.label((int) handle).text();
+    return first.equals(label)
+        || property(Name.ofAny(OtherLabels.property(first, label)), false) != null;
   }
 
   @Override

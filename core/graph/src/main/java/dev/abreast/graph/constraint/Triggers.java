@@ -81,7 +81,7 @@ final class Triggers {
 
   private void add(Constraint constraint, Subject subject) {
     Rule rule = new Rule(constraint, subject.homes);
-    long mask = Keys.EXISTENCE;
+    long mask = rule.testsLabels() ? -1L : Keys.EXISTENCE;
     for (Name property : rule.properties) {
       mask |= bitOf(property);
     }

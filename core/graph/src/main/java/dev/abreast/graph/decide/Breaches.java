@@ -14,8 +14,10 @@ import dev.abreast.model.Constraint;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Vertex;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Breaches {
   private static final int MOST_KEYS = 4096;
+  private static final int MOST_EDGES = 100;
 
   /** By its hash, the vertex or edge that each key was last given to. No index has it yet. */
   private final Long2ObjectLinkedOpenHashMap<Object> takers = new Long2ObjectLinkedOpenHashMap<>();
@@ -46,6 +49,17 @@ final class Breaches {
     }
 
     @Override
+    public boolean hasLabel(String label) {
+      Vertex vertex = (Vertex) entity;
+      return vertex.id().label().equals(label) || layer.otherLabels(vertex).contains(label);
+    }
+
+    @Override
+    public Element end(boolean isStart) {
+      return new Laid(layer, isStart ? ((Edge) entity).from() : ((Edge) entity).to());
+    }
+
+    @Override
     public boolean hasMoreEdges(Name type, boolean isOutgoing, int most) {
       int[] count = {0};
       return !layer.edges((Vertex) entity, type.text(), isOutgoing, null, _ -> ++count[0] <= most);
@@ -56,7 +70,10 @@ final class Breaches {
   static boolean mayBeIn(List<Change> changes, Standing standing) {
     for (Rule rule : standing.refusing()) {
       for (Change change : changes) {
-        if (targetOf(change, rule) != null) {
+        if (targetOf(change, rule) != null
+            || (change instanceof Change.Put put
+                && (rule.mayBeBrokenAtEnd(put.update(), true)
+                    || rule.mayBeBrokenAtEnd(put.update(), false)))) {
           return true;
         }
       }
@@ -87,6 +104,10 @@ final class Breaches {
     Map<Long, Object> taken = new HashMap<>();
     for (Rule rule : standing.refusing()) {
       for (Change change : changes) {
+        if (change instanceof Change.Put put
+            && (breaksAnEdge(put, true, rule, after) || breaksAnEdge(put, false, rule, after))) {
+          return true;
+        }
         Object id = targetOf(change, rule);
         Element element = id == null ? null : find(id, rule, after);
         if (id == null || element == null) {
@@ -115,6 +136,22 @@ final class Breaches {
     return false;
   }
 
+  /** It looks at only the first few of the edges that start at the vertex, or that end there. */
+  private static boolean breaksAnEdge(Change.Put put, boolean isStart, Rule rule, Layer after) {
+    Vertex vertex = rule.mayBeBrokenAtEnd(put.update(), isStart) ? after.find(put.vertex()) : null;
+    List<Edge> edges = new ArrayList<>();
+    if (vertex != null) {
+      after.edges(
+          vertex,
+          rule.constraint.subject(),
+          isStart,
+          null,
+          edge -> edges.add(edge) && edges.size() < MOST_EDGES);
+    }
+    after.charge(edges.size());
+    return edges.stream().anyMatch(edge -> rule.faultOf(new Laid(after, edge)) != null);
+  }
+
   private static boolean isStored(
       Rule rule, List<Object> key, StoreSnapshot data, Predicate<@Nullable Object> isRival) {
     return new KeyHolders(data, data.indexes()::has)
@@ -137,11 +174,9 @@ final class Breaches {
   /** Null unless it exists, and is under the rule. */
   private static @Nullable Element find(Object id, Rule rule, Layer layer) {
     Entity found = id instanceof EdgeId edge ? layer.find(edge) : layer.find((VertexId) id);
-    String label = rule.constraint.subject();
-    boolean lacksLabel =
-        found instanceof Vertex vertex
-            && !vertex.id().label().equals(label)
-            && !layer.otherLabels(vertex).contains(label);
-    return found == null || lacksLabel ? null : new Laid(layer, found);
+    Element element = found == null ? null : new Laid(layer, found);
+    return element != null && (found instanceof Edge || element.hasLabel(rule.constraint.subject()))
+        ? element
+        : null;
   }
 }

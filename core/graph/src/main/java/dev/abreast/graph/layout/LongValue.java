@@ -73,6 +73,11 @@ public final class LongValue {
     return kin == that.kin && equalsItself;
   }
 
+  /** Any other value itself. A long one is read. */
+  public static @Nullable Object wholeOf(@Nullable Object value) {
+    return value instanceof LongValue known ? known.whole() : value;
+  }
+
   private Object whole() {
     Bytes in = parts.read(cell, Cells.NEWEST, new Bytes()).seek(0);
     return Values.read(in.readVarint() & Values.TAG_MASK, in);
