@@ -264,36 +264,43 @@ class FollowSchemaTest extends WithDatabase {
   }
 
   @Test
-void migrationsThatChangeNoValueAreFollowed() throws Exception {
- String anew = "ALTER TABLE trucks DROP CONSTRAINT trucks_depot_id_fkey; %s; ALTER TABLE trucks ADD FOREIGN KEY (depot_id) REFERENCES %s";
- Program follower = followAnew();
- database.execute("INSERT INTO depots VALUES (1); UPDATE trucks SET depot_id = 1");
- int steps = 0;
- for (String change : List.of(
-   "ALTER TABLE trucks ALTER plate TYPE text",
-   anew.formatted("SELECT 1", "depots ON DELETE CASCADE"),
-   "ALTER TABLE trips ALTER km TYPE bigint",
-   "ALTER TABLE depots ALTER id TYPE bigint; ALTER TABLE trucks ALTER depot_id TYPE bigint",
-   "ALTER TABLE trucks ALTER km TYPE int USING km + 0")) {
-  database.execute(change + "; UPDATE trucks SET km = km + 1;" + STEP);
-  awaitRows(follower, STEPS, "[[" + ++steps + "]]");
- }
- follower.process().destroyForcibly().waitFor();
- database.execute("UPDATE trucks SET km = km + 1");
- database.execute("ALTER TABLE trucks ALTER km TYPE bigint, ALTER plate TYPE varchar");
- database.execute("UPDATE trucks SET km = km + 5000000000");
- follower = follow();
- awaitRows(follower, "MATCH (t:trucks)-->(d) RETURN t.km, t.plate, d.id", "[[5000000011, B-1, 1]]");
+  void migrationsThatChangeNoValueAreFollowed() throws Exception {
+    String anew =
+        "ALTER TABLE trucks DROP CONSTRAINT trucks_depot_id_fkey; %s; ALTER TABLE trucks ADD FOREIGN KEY (depot_id) REFERENCES %s";
+    Program follower = followAnew();
+    database.execute("INSERT INTO depots VALUES (1); UPDATE trucks SET depot_id = 1");
+    int steps = 0;
+    for (String change :
+        List.of(
+            "ALTER TABLE trucks ALTER plate TYPE text",
+            anew.formatted("SELECT 1", "depots ON DELETE CASCADE"),
+            "ALTER TABLE trips ALTER km TYPE bigint",
+            "ALTER TABLE depots ALTER id TYPE bigint; ALTER TABLE trucks ALTER depot_id TYPE bigint",
+            "ALTER TABLE trucks ALTER km TYPE int USING km + 0")) {
+      database.execute(change + "; UPDATE trucks SET km = km + 1;" + STEP);
+      awaitRows(follower, STEPS, "[[" + ++steps + "]]");
+    }
+    follower.process().destroyForcibly().waitFor();
+    database.execute("UPDATE trucks SET km = km + 1");
+    database.execute("ALTER TABLE trucks ALTER km TYPE bigint, ALTER plate TYPE varchar");
+    database.execute("UPDATE trucks SET km = km + 5000000000");
+    follower = follow();
+    awaitRows(
+        follower, "MATCH (t:trucks)-->(d) RETURN t.km, t.plate, d.id", "[[5000000011, B-1, 1]]");
 
- database.execute(anew.formatted("TRUNCATE depots; INSERT INTO depots VALUES (1)", "depots"));
- expectStop(follower, "a foreign key does not hold");
- expectStopAt(anew.formatted("SELECT 1", "steps"), "target on public.trucks.depot_id");
- expectStopAt("ALTER TABLE trips ALTER km TYPE bigint USING km + 1", "public.trips.km has been");
- expectStopAt("ALTER TABLE trucks ALTER id TYPE bigint USING id + 1", "public.trucks.id has been");
- expectStopAt("ALTER TABLE trucks ALTER km TYPE float8", "public.trucks.km has been");
-}
+    String refill = "TRUNCATE depots; INSERT INTO depots VALUES (1), (2)";
+    database.execute(anew.formatted(refill, "depots"));
+    awaitRows(follower, "MATCH (d:depots) RETURN COUNT { (d)<--() } ORDER BY d.id", "[[1], [0]]");
+    follower.process().destroyForcibly().waitFor();
+    expectStopAt(anew.formatted("SELECT 1", "steps"), "key on public.trucks.depot_id");
+    expectStopAt("ALTER TABLE trips ALTER km TYPE bigint USING km + 1", "public.trips.km has been");
+    expectStopAt(
+        "ALTER TABLE trucks ALTER id TYPE bigint USING id + 1", "public.trucks.id has been");
+    expectStopAt("ALTER TABLE trucks ALTER km TYPE float8", "public.trucks.km has been");
+  }
 
-@Test void harmlessChangesAreFollowedAndRememberedOverARestart() throws Exception {
+  @Test
+  void harmlessChangesAreFollowedAndRememberedOverARestart() throws Exception {
     Program follower = followAnew();
     int steps = 0;
     for (String change :
