@@ -10,7 +10,7 @@ from . import _socket
 from ._errors import Message, ProtocolError, log
 from ._values import decode
 
-# A node breaks a silence within a second, unless its greeting names a longer limit.
+# After this long a silence, groups are stale. The node is left too, unless it names a longer one.
 SILENCE_MS = 2000
 # A timer that is this late shows that the program was busy, so messages may be waiting unread.
 _BUSY_MS = 100
@@ -36,9 +36,11 @@ class Connection:
         self.message_length = 0
         self._parts: list[str] = []
         self._first_part_at = 0.0
+        # The start of the last silence that made the groups stale.
+        self._doubted_since = math.nan
         self._is_open = self._has_ended = False
         self._watchdog = clock.Timer()
-        query = urlencode({"parts": 1, "handover": 1, "patient": 1, **placement})
+        query = urlencode({"parts": 1, "handover": 1, "patient": 2, **placement})
         self._socket = _socket.Socket(f"ws{node.removeprefix('http')}/v1/ws?{query}", ssl, self)
 
     @property
@@ -55,7 +57,7 @@ class Connection:
         if self._has_ended:
             return
         # Only a program that stood still outlasts a silence, and what it then reads may be as old.
-        if self.heard_at - before > self.silence_ms:
+        if self.heard_at - before > SILENCE_MS:
             self.on_slow(self.heard_at - before)
         if text.startswith(("+", ".")):
             if not self._parts:
@@ -87,11 +89,16 @@ class Connection:
         return can_send
 
     def watch_silence(self, limit_ms: float, may_wait: bool = True) -> None:
-        left_ms = self.heard_at + limit_ms - clock.now()
+        may_doubt = self.hello and limit_ms > SILENCE_MS and self._doubted_since != self.heard_at
+        left_ms = self.heard_at + (SILENCE_MS if may_doubt else limit_ms) - clock.now()
         if left_ms > 0:
-            self._watchdog.set(left_ms, lambda: self.watch_silence(limit_ms))
+            self._watchdog.set(min(left_ms, SILENCE_MS), lambda: self.watch_silence(limit_ms))
         elif left_ms < -_BUSY_MS and may_wait:
             self._watchdog.set(_BUSY_MS, lambda: self.watch_silence(limit_ms, may_wait=False))
+        elif may_doubt:
+            self._doubted_since = self.heard_at
+            self.watch_silence(limit_ms)
+            self.on_slow(SILENCE_MS)
         elif self._is_open and not self.hello:
             self.end(f"sent no greeting in {limit_ms:.0f} ms; it may want a token", was_silent=True)
         else:
