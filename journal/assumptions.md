@@ -92,6 +92,8 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | [Full disks](full-disks.md) | a refusal outside the log says nothing of an earlier attempt | it has no revision, which `FullDisksTest` checks. A commit that it wrongly takes for a delete only uses up the reserve |
 | [Evaluations in turn](evaluations-in-turn.md) | no long job waits for another while it holds a turn | each keeps one turn in four, which `SlowLaneTest` checks. `RandomScheduleTest` shrinks the slices |
 | [One thread on crowded cores](crowded-cores.md) | no answer depends on the thread that advances a view | `RandomScheduleTest` and `RandomSharingTest` switch it at their ticks. It keeps nothing |
+| [Held results](paged-reads.md) | a query, its claims and a revision give the same rows in the same order on every node | `PagedReadTest`, which compares held pages, pages evaluated anew and a plain read. They take at most half of the memory for views, in 256 results |
+| [Long results of commits](long-results.md) | a voter never has many of them on its heap at once | the share of steps for new ones, and 8 MiB an entry for repeated ones, in `LongResultsTest`. They are refused once the table of outcomes is half full |
 | `VoterFolderCheck` | a leader's summary counts only voters that run and are ready | `FormerVoterTest`. It keeps one address on disk |
 | [Idle memory for the heap](idle-memory.md) | memory that is unused now can be spared, and the graph's limit leaves room for the whole heap | `HeapTest`, with and without idle memory. It stays within the heap's limit |
 | [A rarer `alive`](socket-budget.md#a-rarer-alive) | only a client that has offered to wait gets it, and none just after a request | `IdleTimersTest`, `SessionTest` and a protocol case. It keeps 8 bytes for each connection |

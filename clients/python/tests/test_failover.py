@@ -72,6 +72,10 @@ async def work_through_a_kill(leader, urls, token, trust):
             loads = [{"put": ["Load", n]} for n in range(first, first + 40_000)]
             start = (await client.commit(*loads)).revision
 
+        text = {"text": "x" * 1000}
+        long = {"cypher": "UNWIND range(1, 1100) AS n RETURN n, $text", "params": text}
+        returned = await client.commit(long, writer="mine", seq=1)
+
         states = []
         members = {name: f"MATCH (c:Counter {{id: '{name}'}}) RETURN c.n" for name in "ab"}
         group = client.watch(members, states.append)
@@ -90,6 +94,10 @@ async def work_through_a_kill(leader, urls, token, trust):
         done = await asyncio.gather(*commits)
         assert client.connection.node != leader["url"]
         assert [it.results[0].rows for it in done] == [((n + 1,),) for n in range(2 * COMMITS)]
+
+        again = await client.commit(long, writer="mine", seq=1)
+        assert again == returned
+        assert len(again.results[0].rows) == 1100
 
         last = await group.sync()
         assert last["a"].rows == ((2 * COMMITS,),)

@@ -218,7 +218,6 @@ final class QueriesTest {
           MATCH (t:Truck {id: 1}) DETACH DELETE t SET t.x = 1       | QUERY_FAILED  | has deleted
           MATCH (t:Truck) DETACH DELETE t MERGE (:Truck {id: 1})    | QUERY_FAILED  | later change
           MATCH (t:Truck {id: 1}) SET t.x = {a: 1}                  | BAD_VALUE     | must be a boolean
-          MATCH (t:Truck {id: 1}) SET t.x = 1 RETURN range(1, 9000) | TOO_LARGE     | returns at most
           UNWIND range(1, 100000) AS i CREATE (:Load {id: i})       | TOO_EXPENSIVE | steps
           """)
   void aRefusedStatementChangesNothing(String statement, ErrorCode code, String words) {

@@ -24,7 +24,10 @@ public final class Limits {
   public static final int QUERY_STEPS_IN_COMMIT = 250_000;
 
   /** The JSON of all that a commit's Cypher changes return. It is kept, for retries. */
-  public static final int RESULT_BYTES_IN_COMMIT = 16_000;
+  public static final int RESULT_BYTES_IN_COMMIT = 2 << 20;
+
+  /** Results up to this size are short. Longer ones cost steps, and have less room for retries. */
+  public static final int SHORT_RESULT_BYTES = 16_000;
 
   /** The JSON of all named queries and writes together. */
   public static final int DEFINITION_BYTES = 1 << 20;

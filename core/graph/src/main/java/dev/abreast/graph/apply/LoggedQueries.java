@@ -132,7 +132,7 @@ final class LoggedQueries {
       } finally {
         store.undoStep();
       }
-      byte[] json = running.finish(this::note);
+      byte[] json = running.finish(this::note, store.level);
       encoded.open(running.refusing(this::finishResolved), store.level);
       return switch (apply.apply(encoded)) {
         case Committed done ->

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.graph.CommitFormat;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.graph.Stamp;
 import dev.abreast.graph.Verdicts;
@@ -43,6 +44,9 @@ public final class QueryRun {
 
   private static final int MOST_STEPS_FOR_BYTES = 2_000_000;
   private static final int PARAMETER_BYTES_PER_STEP = 8;
+
+  /** A long result takes at least a step for so many bytes, so the share limits their rate. */
+  private static final int RESULT_BYTES_PER_STEP = 16;
 
   /** A commit's queries may take this share of the smallest voter's heap. */
   private static final int SHARE_OF_HEAP = 4;
@@ -221,18 +225,18 @@ public final class QueryRun {
    * Passes on the changes after the last statement, and returns the JSON of what the statements
    * returned, or nothing if none has a RETURN.
    */
-  public byte[] finish(Consumer<Change> later) {
+  public byte[] finish(Consumer<Change> later, FeatureLevel level) {
     return refusing(() -> {
       int last = index - 1;
       for (; index - results.size() < commit.changeCount; index++) {
         later.accept(ChangeReader.next(commit));
       }
       index = last;
-      return encodeResults();
+      return encodeResults(level.resultBytes());
     });
   }
 
-  private byte[] encodeResults() {
+  private byte[] encodeResults(int mostBytes) {
     if (requireNonNull(transaction).checksWrites()) {
       results.removeLast();
     }
@@ -244,12 +248,15 @@ public final class QueryRun {
       return Decision.NO_RESULTS;
     }
     byte[] kept = OutcomeCodec.encodeResults(results);
-    if (kept.length > Limits.RESULT_BYTES_IN_COMMIT) {
+    if (kept.length > mostBytes) {
       throw new Refusal(
           ErrorCode.TOO_LARGE,
           "a commit returns at most "
-              + Limits.RESULT_BYTES_IN_COMMIT
+              + mostBytes
               + " bytes; return less, and read the rest at its revision");
+    }
+    if (kept.length > Limits.SHORT_RESULT_BYTES) {
+      budget.charge(Math.max(0, kept.length / RESULT_BYTES_PER_STEP - budget.spent()));
     }
     // They are read back inside the log, where a failure would halt every voter.
     var _ = OutcomeCodec.decodeResults(kept);

@@ -1,5 +1,6 @@
 package dev.abreast.graph.decide;
 
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Standing;
 import dev.abreast.graph.apply.QueryIndexes;
 import dev.abreast.graph.apply.QueryShare;
@@ -21,7 +22,12 @@ import org.jspecify.annotations.Nullable;
  * @param heapBytes the smallest voter's heap
  */
 record Footing(
-    Source data, long revision, long revisionMillis, OptionalLong trail, long heapBytes) {
+    Source data,
+    long revision,
+    long revisionMillis,
+    OptionalLong trail,
+    long heapBytes,
+    FeatureLevel level) {
   /** The data that the log has led to. */
   static Footing on(Standing standing, QueryIndexes indexes) {
     StoreSnapshot snapshot = standing.snapshot();
@@ -30,7 +36,8 @@ record Footing(
         snapshot.revision(),
         snapshot.timeMillis(),
         OptionalLong.empty(),
-        standing.heapBytes());
+        standing.heapBytes(),
+        standing.level());
   }
 
   /** The same after the changes of a {@link Slice}, or null if they are unknown or don't fit. */
@@ -47,6 +54,6 @@ record Footing(
     }
     // Other changes come between them, so the data are those of no revision.
     return new Footing(
-        layer, Long.MIN_VALUE, Long.MIN_VALUE, OptionalLong.of(laterTrail), heapBytes);
+        layer, Long.MIN_VALUE, Long.MIN_VALUE, OptionalLong.of(laterTrail), heapBytes, level);
   }
 }

@@ -45,7 +45,8 @@ final class Overlay {
         snapshot.revision() + count,
         revisionMillis,
         OptionalLong.of(trail),
-        standing.heapBytes());
+        standing.heapBytes(),
+        standing.level());
   }
 
   /**
