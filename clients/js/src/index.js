@@ -29,6 +29,10 @@ export { Client };
  * @typedef {import("./types.js").GroupState<Name>} GroupState
  */
 /**
+ * @template Asked
+ * @typedef {import("./types.js").StateOf<Asked>} StateOf
+ */
+/**
  * @template {string} [Name=string]
  * @typedef {import("./types.js").Members<Name>} Members
  */

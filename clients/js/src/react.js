@@ -1,8 +1,9 @@
 "use client";
 /** @import { ReactNode } from "react" */
 /** @import { Client } from "./client.js" */
+/** @import { Edit, ExactEach, ParamsAnd, ParamsOf, Query, QueryEdit, RowOf } from "./names.js" */
 /** @import { Snapshot, Want } from "./shared-group.js" */
-/** @import { Committed, ConnectionState, GroupState, Member, MemberResult, Members, PageOptions, Value } from "./types.js" */
+/** @import { Committed, ConnectionState, GroupState, Member, MemberResult, Members, PageOptions, StateOf } from "./types.js" */
 import {
   createContext,
   createElement,
@@ -18,9 +19,11 @@ import {
 } from "react";
 import { AbreastError, refuseOthers } from "./error.js";
 import { copy } from "./json.js";
+import { memberOfKey } from "./optimistic.js";
 import { Pages } from "./pages.js";
 import { records } from "./records.js";
 import { SharedGroup } from "./shared-group.js";
+import { useEditedRows, useEditedState, useOwnEdit } from "./use-edits.js";
 
 /**
  * @typedef {object} WatchOptions
@@ -28,8 +31,8 @@ import { SharedGroup } from "./shared-group.js";
  */
 
 /**
- * @template {string} Name
- * @typedef {{ state?: GroupState<Name> | undefined, error?: AbreastError | undefined }} GroupResult
+ * @template [Asked=Members]
+ * @typedef {{ state?: StateOf<Asked> | undefined, error?: AbreastError | undefined }} GroupResult
  */
 
 /** React 18 warns of a layout effect on a server. */
@@ -63,39 +66,60 @@ export function useConnection(client) {
 /**
  * Watches several queries, as part of the provider's group, while the component is mounted.
  * `members` is compared by value. After it changes, the old rows stay, stale, until the new come.
- * @template {string} Name
+ * @template {Members} Asked
  * @overload
- * @param {Members<Name>} members
+ * @param {Asked & NoInfer<ExactEach<Asked>>} members
  * @param {WatchOptions} [options]
- * @returns {GroupResult<Name>}
+ * @returns {GroupResult<Asked>}
  */
 /**
  * The same, as a group of its own unless a provider above has this client.
- * @template {string} Name
+ * @template {Members} Asked
  * @overload
  * @param {Client} client
- * @param {Members<Name>} members
+ * @param {Asked & NoInfer<ExactEach<Asked>>} members
  * @param {WatchOptions} [options]
- * @returns {GroupResult<Name>}
+ * @returns {GroupResult<Asked>}
  */
 /** @param {[Client, Members, WatchOptions?] | [Members, WatchOptions?]} given */
 export function useGroup(...given) {
   const [client, members, options] = /** @type {[Client | undefined, Members, WatchOptions?]} */ (
     typeof given[0]?.watch === "function" ? given : [undefined, ...given]
   );
-  const { state, error } = useMembers(useShared(client), members, EVERY_REVISION, options);
-  return { state, error };
+  const shared = useShared(client);
+  const { state, error, shown } = useMembers(shared, members, EVERY_REVISION, options);
+  return { state: useEditedState(shared, state, shown), error };
 }
+
+/**
+ * Shows `edit(rows)` until the rows hold the commit, or it fails. The rows may get the commit a
+ * moment before its answer comes, so `edit` must be safe to apply to those too. It belongs to this
+ * render's query and parameters, and never shows on the rows of others.
+ * @template Row
+ * @typedef {<Outcome extends Committed>(commit: Promise<Outcome>, edit: Edit<Row>) => Promise<Outcome>} Optimistic
+ */
+
+/**
+ * @template Row
+ * @typedef {object} QueryResult
+ * @property {readonly Readonly<Row>[] | undefined} rows
+ * @property {number | undefined} revision
+ * @property {boolean} live
+ * @property {AbreastError | undefined} error
+ * @property {Optimistic<Row>} optimistic
+ */
 
 /**
  * Watches one query as part of the provider's group, and gives its rows as objects. Unless the
  * component reads `revision`, a push that leaves those rows alone doesn't render it.
- * @template {object} [Row=Record<string, Value>]
- * @param {string | { name: string }} query its text, or the name of a defined query
- * @param {Member["params"]} [params]
- * @param {WatchOptions} [options]
+ * @template {object} [Row=never] the type of a row, which a named query gives by itself
+ * @template {Query} [Q=Query]
+ * @param {Q} query its text, or the name of a defined query
+ * @param {ParamsAnd<Q, WatchOptions>} rest
+ * @returns {QueryResult<RowOf<Q, Row>>}
  */
-export function useQuery(query, params, options) {
+export function useQuery(query, ...rest) {
+  const [params, options] = /** @type {[Member["params"], WatchOptions?]} */ (rest);
   const shared = useShared(undefined);
   const member = memberOf(query, params);
   const needsRevision = useRef(false);
@@ -105,65 +129,50 @@ export function useQuery(query, params, options) {
     needsRevision,
     options,
   );
-  const wantedKey = want?.get("rows");
-  const shownKey = shown?.get("rows");
   const result = state?.members.rows;
-  const revision = state?.revision ?? -1;
-  /** @typedef {(rows: readonly Readonly<Row>[]) => readonly Readonly<Row>[]} Edit */
-  /** @typedef {{ edit: Edit, from: SharedGroup, key: string | undefined, until: number }} Entry */
-  const [edits, setEdits] = useState(/** @type {Entry[]} */ ([]));
-
-  /**
-   * Shows `edit(rows)` until the rows hold the commit, or it fails. The rows may get the commit a
-   * moment before its answer comes, so `edit` must be safe to apply to those too. It belongs to
-   * this render's query and parameters, and never shows on the rows of others.
-   */
-  const optimistic = useCallback(
-    (/** @type {Promise<Committed>} */ commit, /** @type {Edit} */ edit) => {
-      const entry = { edit, from: shared, key: wantedKey, until: Infinity };
-      needsRevision.current = true;
-      setEdits((all) => [...all, entry]);
-      commit.then(
-        ({ revision: until }) => {
-          setEdits((all) => all.map((one) => (one === entry ? { ...entry, until } : one)));
-          shared.sync(until);
-        },
-        () => setEdits((all) => all.filter((one) => one !== entry)),
-      );
-      return commit;
-    },
-    [shared, wantedKey],
-  );
-  if (edits.some(({ until }) => until <= revision)) {
-    setEdits((all) => all.filter(({ until }) => until > revision));
-  }
-
-  const rows = useMemo(() => {
-    if (!result || result.error) return undefined;
-    const stored = /** @type {readonly Readonly<Row>[]} */ (records(result));
-    const own = edits.filter(({ from, key }) => from === shared && key === shownKey);
-    return own.reduce((edited, { edit }) => edit(edited), stored);
-  }, [result, edits, shared, shownKey]);
+  const stored = useMemo(() => (result && !result.error ? records(result) : undefined), [result]);
+  const rows = useEditedRows(shared, stored, shown?.get("rows"), state?.revision);
   const failure = useMemo(() => result?.error && new AbreastError(result.error), [result]);
   return {
-    rows,
+    rows: /** @type {readonly RowOf<Q, Row>[] | undefined} */ (rows),
     get revision() {
       needsRevision.current = true;
       return state?.revision;
     },
     live: state?.live ?? false,
     error: error ?? failure,
-    optimistic,
+    optimistic: useOwnEdit(shared, want?.get("rows")),
   };
+}
+
+/**
+ * Gives a function that edits any queries and long lists of the provider's group, whichever
+ * components show them, until their rows hold a commit or it fails.
+ * @returns {<Outcome extends Committed>(commit: Promise<Outcome>, edits: readonly QueryEdit[]) => Promise<Outcome>}
+ */
+export function useOptimisticEdits() {
+  const shared = useShared(undefined);
+  return useCallback(
+    (commit, given) => {
+      const edits = [...given];
+      return shared.edits.add(commit, (key) => {
+        const { name, query } = memberOfKey(key);
+        return edits.filter((it) => it.name === name && it.query === query).map((it) => it.edit);
+      });
+    },
+    [shared],
+  );
 }
 
 /**
  * Watches the first pages of a long list as part of the provider's group, as `client.watchPages`
  * does. It starts again from one page when the query, its parameters or the options change.
- * @template {object} [Row=Record<string, Value>]
- * @param {string | { name: string }} query its text, or the name of a defined query
- * @param {Member["params"]} params
- * @param {PageOptions} options
+ * @template {object} [Row=never] the type of a row, which a named query gives by itself
+ * @template {Query} [Q=Query]
+ * @param {Q} query its text, or the name of a defined query
+ * @param {ParamsOf<Q> | undefined} params
+ * @param {PageOptions<keyof RowOf<Q> & string>} options
+ * @returns {QueryResult<RowOf<Q, Row>> & { hasMore: boolean, loadMore: () => void }}
  */
 export function usePages(query, params, options) {
   const shared = useShared(undefined);
@@ -188,19 +197,24 @@ export function usePages(query, params, options) {
       setRefusal(bad);
     }
   }, [pages, asked, fault]);
+  const shownKey = useMemo(() => JSON.stringify(member), [member]);
+  const rows = useEditedRows(shared, state?.rows, shownKey, state?.revision);
   return {
-    rows: /** @type {readonly Readonly<Row>[] | undefined} */ (state?.rows),
+    rows: /** @type {readonly RowOf<Q, Row>[] | undefined} */ (rows),
     hasMore: state?.hasMore ?? false,
     loadMore: pages.loadMore,
     revision: state?.revision,
     live: member === asked?.member && (state?.live ?? false),
     error: refusal ?? error ?? noRoom,
+    optimistic: useOwnEdit(shared, JSON.stringify(asked?.member)),
   };
 }
 
-/** @type {(query: string | { name: string }, params: Member["params"]) => Member} */
+/** @type {(query: Query, params: unknown) => Member} */
 const memberOf = (query, params) =>
-  typeof query === "string" ? { query, params } : { name: query.name, params };
+  /** @type {Member} */ (
+    typeof query === "string" ? { query, params } : { name: query.name, params }
+  );
 
 /** @param {Client | undefined} client */
 function useShared(client) {
@@ -216,12 +230,11 @@ function useShared(client) {
 }
 
 /**
- * @template {string} Name
  * @param {SharedGroup} shared
- * @param {Members<Name>} members
+ * @param {Members} members
  * @param {{ current: boolean }} needsRevision whether a new revision alone is worth a render
  * @param {WatchOptions} [options]
- * @returns {GroupResult<Name> & { want: Want | undefined, shown: Want | undefined }} with the members
+ * @returns {GroupResult & { want: Want | undefined, shown: Want | undefined }} with the members
  *   that are asked for, and those that the state is of
  */
 function useMembers(shared, members, needsRevision, { paused = false, ...others } = {}) {
@@ -272,8 +285,7 @@ function useMembers(shared, members, needsRevision, { paused = false, ...others 
     const isKept = paused || (last.current.isKept && !result.isFresh);
     last.current = { from: shared, state: result.state, shown: result.shown, isKept };
   }, [shared, result, paused]);
-  const state = /** @type {GroupState<Name> | undefined} */ (result.state);
-  return { state, error: result.error, want, shown: result.shown };
+  return { state: result.state, error: result.error, want, shown: result.shown };
 }
 
 /**

@@ -1,3 +1,4 @@
+/** @import { Typed } from "./names.js" */
 /** @import { MemberResult, Row, Value } from "./types.js" */
 import { AbreastError } from "./error.js";
 
@@ -6,8 +7,8 @@ const made = new WeakMap();
 
 /**
  * A member's rows as objects keyed by column. An unchanged row gives the same object every time.
- * @template {object} [T=Record<string, Value>] the type of a row, which is not checked
- * @param {MemberResult} member
+ * @template {object} [T=Record<string, Value>] the type of a row, which a named query gives by itself
+ * @param {MemberResult & Typed<T>} member
  * @returns {Readonly<T>[]}
  * @throws {AbreastError} if the member's query fails on the data at this revision
  */

@@ -2,6 +2,7 @@
 /** @import { Timer } from "./messages.js" */
 /** @import { GroupState, Member, MemberResult } from "./types.js" */
 import { AbreastError, isTransient } from "./error.js";
+import { OptimisticEdits } from "./optimistic.js";
 import { CLOSED } from "./session.js";
 import { WATCHES } from "./watch.js";
 
@@ -88,6 +89,7 @@ export class SharedGroup {
   /** @param {Client} client */
   constructor(client) {
     this.client = client;
+    this.edits = new OptimisticEdits(this);
   }
 
   getSnapshot = () => this.#snapshot;

@@ -1,8 +1,15 @@
 import { Activity, createElement as h, StrictMode } from "react";
 import { act, create } from "react-test-renderer";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { connect } from "../src/index.js";
-import { GroupProvider, useConnection, useGroup, useQuery } from "../src/react.js";
+import { connect, records, unchanged } from "../src/index.js";
+import {
+  GroupProvider,
+  useConnection,
+  useGroup,
+  useOptimisticEdits,
+  usePages,
+  useQuery,
+} from "../src/react.js";
 import { FakeSocket } from "./fake-socket.js";
 
 globalThis.IS_REACT_ACT_ENVIRONMENT = true;
@@ -428,6 +435,63 @@ test("an optimistic edit shows only on the rows of the parameters that it was ma
   await turnTo(1);
   await serve();
   expect(shown()).toEqual(["1,a,c@4"]);
+});
+
+const PAGED = "($after IS NULL OR sortsAfter([x], $after)) $until RETURN x ORDER BY x LIMIT $limit";
+let editAll;
+let list;
+let editedState;
+
+function Editor() {
+  editAll = useOptimisticEdits();
+  const { state } = useGroup({ m: { name: "named", params: { x: 4 } } });
+  editedState = state;
+  return state ? `${records(state.members.m).map(({ x }) => x)}` : null;
+}
+
+function List() {
+  list = usePages(PAGED, { x: 3 }, { by: ["x"] });
+  return `${list.rows?.map(({ x }) => x)}`;
+}
+
+function Other({ rendered }) {
+  rendered();
+  return `${useQuery("OTHER", { x: 5 }).rows?.map(({ x }) => x)}`;
+}
+
+test("one optimistic edit reaches every query and long list that it names, and no other", async () => {
+  const rendered = vi.fn();
+  const others = [List, Editor, Other].map((type) => h(type, { key: type.name, rendered }));
+  await show(provided(panel(1), panel(2), ...others));
+  await serve();
+  const guards = unchanged(editedState);
+  rendered.mockClear();
+  const double = (rows, { x }) => [...rows, { x: 10 * x }];
+  const targets = [{ query: "Q" }, { query: PAGED }, { name: "named" }];
+  const commit = Promise.resolve({ revision: revision + 1 });
+  const edits = targets.map((target) => ({ ...target, edit: double }));
+  await act(async () => void editAll(commit, edits));
+  await act(async () => void list.optimistic(commit, (rows) => rows.toReversed()));
+  expect(shown()).toEqual([`1,10@${revision}`, `2,20@${revision}`, "30,3", "4,40", "5"]);
+  expect(unchanged(editedState)).toEqual(guards);
+
+  await push("delta", {});
+  expect(shown()).toEqual([`1@${revision}`, `2@${revision}`, "3", "4", "5"]);
+  expect(rendered).not.toHaveBeenCalled();
+});
+
+test("a paused component keeps an optimistic edit until its own rows hold the commit", async () => {
+  const turn = (paused) => show(provided(panel(2), panel(1, { paused })));
+  await turn(false);
+  await serve();
+  const commit = Promise.resolve({ revision: 3 });
+  await act(async () => void optimistic(commit, (rows) => [...rows, { x: "mine" }]));
+  await turn(true);
+  await serve();
+  expect(shown()).toEqual(["2@3", "1,mine@2 stale"]);
+  await turn(false);
+  await serve();
+  expect(shown()).toEqual(["2@4", "1@4"]);
 });
 
 test("while the query that ended the group is looked for, the others keep their rows", async () => {

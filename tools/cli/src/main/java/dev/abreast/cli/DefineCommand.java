@@ -40,6 +40,7 @@ import picocli.CommandLine.Spec;
       "         \"mine\": {\"query\": \"MATCH (l:Load) RETURN l.id\"}}' > names.json",
       "  abreast define names.json",
       "  abreast define --json > names.json",
+      "  abreast define --types names.json > src/names.d.ts",
       "  abreast define --check --upgrade upgrade.json"
     })
 final class DefineCommand implements Callable<Integer> {
@@ -78,6 +79,12 @@ final class DefineCommand implements Callable<Integer> {
           "List or check the definitions in a node's data folder, a backup or an archive, which stays unchanged.")
   private @Nullable Path source;
 
+  @Option(
+      names = "--types",
+      description =
+          "Store nothing. Print TypeScript for the names, parameters and columns of the file, or else of the stored definitions.")
+  private boolean types;
+
   @Mixin private Until until;
   @Spec private CommandSpec spec;
 
@@ -88,6 +95,10 @@ final class DefineCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     requireFittingOptions();
+    if (types) {
+      System.out.print(TypeScript.of(decode(List.of(file == null ? stored() : read(file)))));
+      return Exit.OK;
+    }
     if (upgrade != null) {
       return check(UpgradeReview.of(upgrade, decode(List.of(stored()))));
     }
@@ -112,6 +123,9 @@ final class DefineCommand implements Callable<Integer> {
   }
 
   private void requireFittingOptions() {
+    if (types && (check || replace)) {
+      throw new IllegalArgumentException("--types goes with neither --check nor --replace");
+    }
     if (upgrade != null && (!check || file != null || replace)) {
       throw new IllegalArgumentException("--upgrade needs --check, and goes with no other file");
     }
