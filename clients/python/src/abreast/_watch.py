@@ -69,7 +69,8 @@ class Watch(Subscription):
         elif message["op"] in ("snapshot", "delta"):
             self._on_push(message)
         elif message["op"] == "lagging":
-            cause = f', and waits for "{message["member"]}"' if "member" in message else ""
+            why = "is paced for the cost of" if message.get("paced") else "waits for"
+            cause = f', and {why} "{message["member"]}"' if "member" in message else ""
             self._lag = f"the group is {message['ms']} ms behind the cluster{cause}"
             self._lag_heard_at = clock.now()
             self._set_staleness(self._lag)
