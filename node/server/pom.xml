@@ -53,7 +53,7 @@
       <resource><directory>src/main/resources</directory></resource>
       <resource>
         <directory>../../clients/js/src</directory>
-        <excludes><exclude>node.js</exclude><exclude>react.js</exclude></excludes>
+        <excludes><exclude>node.js</exclude><exclude>react.js</exclude><exclude>use-edits.js</exclude></excludes>
         <targetPath>page/abreast</targetPath>
       </resource>
     </resources>
