@@ -95,6 +95,15 @@ final class LongResultsTest {
     assertThat(outcomes.subList(32, 200)).allMatch(LongResultsTest::isOverloaded);
   }
 
+  @Test
+  void aShortRequestHasTheStepsToReturnAMebibyteOfText() {
+    var text = Map.<String, Object>of("text", "x".repeat(1000));
+    var statement = new Member("UNWIND range(1, 1100) AS n RETURN n, $text", text);
+    assertThat(apply(Commit.of(new Change.Cypher(statement))))
+        .isInstanceOfSatisfying(
+            Committed.class, it -> assertThat(it.results().getFirst().rows()).hasSize(1100));
+  }
+
   private Commit returning(int length) {
     var statement =
         new Member(

@@ -22,6 +22,8 @@ public final class Budget {
 
   private long limitTicks;
   private long ticks;
+  private long ticksForResults;
+  private boolean allowsLongResults;
   private long bytesLeft;
   private boolean lacksMemory;
 
@@ -43,6 +45,19 @@ public final class Budget {
 
     bytesLeft = bytes;
     limitTicks = steps * TICKS_PER_STEP;
+  }
+
+  /** Sets aside steps that are added to the limit once a statement has rows to return. */
+  public void reserveForResults(long steps) {
+    ticksForResults = steps * TICKS_PER_STEP;
+    allowsLongResults = steps > 0;
+  }
+
+  /** Adds those steps, and says whether any were ever set aside. */
+  boolean beginResults() {
+    limitTicks += ticksForResults;
+    ticksForResults = 0;
+    return allowsLongResults;
   }
 
   /** Changes the limit, which counts the steps so far too. */

@@ -90,6 +90,15 @@ final class Row {
     return by(keys);
   }
 
+  /** The same for a long result. Comparisons seldom read far, so it weighs each key only once. */
+  static Comparator<Row> ofResult(List<SortKey> keys, List<Row> rows, Budget budget) {
+    int rounds = Integer.SIZE - Integer.numberOfLeadingZeros(rows.size());
+    for (Row row : rows) {
+      keys.forEach(key -> budget.tick(rounds + Budget.ticksFor(row.get(key.variable()))));
+    }
+    return by(keys);
+  }
+
   /** Pays one row's part in sorting so many. */
   static void payToSort(List<SortKey> keys, Row row, int rows, Budget budget) {
     int rounds = Integer.SIZE - Integer.numberOfLeadingZeros(rows);

@@ -3,6 +3,7 @@ package dev.abreast.transaction;
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
+import dev.abreast.cypher.ast.SortKey;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.Entity;
@@ -222,7 +223,15 @@ public final class Transaction {
     Run run = new Run(prepared, statement.params(), this);
     try {
       List<Row> rows = prepared.run(run, new Writes(run, Policies.parameterOf(statement)));
-      return prepared.query.columns().isEmpty() ? NO_ROWS : export(run, rows);
+      if (prepared.query.columns().isEmpty()) {
+        return NO_ROWS;
+      }
+      List<SortKey> order = prepared.query.shape().order();
+      if (budget.beginResults() && !order.isEmpty()) {
+        rows.sort(Row.ofResult(order, rows, budget));
+        return exportSorted(run, rows);
+      }
+      return export(run, rows);
     } catch (QueryError error) {
       wantsSearchedForms |= !error.isAfter(prepared.query.lastSearchedStage());
       throw new AbreastException(error.failure());
@@ -283,10 +292,14 @@ public final class Transaction {
   }
 
   private Rows export(Run run, List<Row> rows) {
+    return exportSorted(run, run.sorted(rows, run.program.query.shape().order()));
+  }
+
+  private Rows exportSorted(Run run, List<Row> rows) {
     Query query = run.program.query;
     GraphReader remains = new Remains();
     List<List<@Nullable Object>> values = new ArrayList<>(rows.size());
-    for (Row row : run.sorted(rows, query.shape().order())) {
+    for (Row row : rows) {
       budget.charge(2L * query.columns().size());
       values.add(
           Lists.map(

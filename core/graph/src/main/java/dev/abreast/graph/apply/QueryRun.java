@@ -91,6 +91,11 @@ public final class QueryRun {
     return Limits.QUERY_STEPS_IN_COMMIT + Math.min(bytes * STEPS_PER_BYTE, MOST_STEPS_FOR_BYTES);
   }
 
+  /** The further steps that it may take to return its rows. */
+  public static long stepsForResults(FeatureLevel level) {
+    return ((long) level.resultBytes() - Limits.SHORT_RESULT_BYTES) / RESULT_BYTES_PER_STEP;
+  }
+
   /** The memory that a commit may take, given the smallest voter's heap. */
   public static long bytesFor(long heapBytes) {
     return heapBytes == Stamp.NO_LIMIT ? Stamp.NO_LIMIT : heapBytes / SHARE_OF_HEAP;
