@@ -108,6 +108,12 @@ def test_a_faulty_query_ends_its_group_and_one_that_fails_on_the_data_does_not(c
     assert state["w"].rows == ((1,),)
 
 
+def test_a_missing_definition_fails_only_its_own_member(client):
+    state = client.watch({"v": {"name": "missing"}, "w": "RETURN 1"}).sync()
+    assert "missing" in refusal(lambda: state["v"]).message
+    assert state["w"].rows == ((1,),)
+
+
 def test_threads_share_a_client(client):
     count = {"put": ["Counter", 1], "add": {"n": 1}}
     with (

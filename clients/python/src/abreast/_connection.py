@@ -15,6 +15,7 @@ SILENCE_MS = 2000
 # A timer that is this late shows that the program was busy, so messages may be waiting unread.
 _BUSY_MS = 100
 _GOING_AWAY = 1001
+_OFFERS = {"parts": 1, "handover": 1, "member_errors": 1, "patient": 2}
 
 
 class Connection:
@@ -40,7 +41,7 @@ class Connection:
         self._doubted_since = math.nan
         self._is_open = self._has_ended = False
         self._watchdog = clock.Timer()
-        query = urlencode({"parts": 1, "handover": 1, "patient": 2, **placement})
+        query = urlencode({**_OFFERS, **placement})
         self._socket = _socket.Socket(f"ws{node.removeprefix('http')}/v1/ws?{query}", ssl, self)
 
     @property
