@@ -68,6 +68,33 @@ final class SurpriseTest {
     assertThat(watched.watchCount()).isLessThan(1000);
   }
 
+  @Test
+  void itLeavesACommonValueForTheLabelThatItRanks() {
+    List<Change> batch = new ArrayList<>();
+    for (int first = 0; first < 2000; first += 100) {
+      for (int id = first; id < first + 100; id++) {
+        var customer = new VertexId("Customer", id);
+        batch.add(put(customer, Map.of("name", "Customer number " + id * 7919 % 2003)));
+        for (int i = 0; i < 30; i++) {
+          var load = new VertexId("Load", 30 * id + i);
+          batch.add(put(load, Map.of("firm", id % 5 == 0 ? "small" : "big")));
+          batch.add(link(load, "FOR", customer));
+        }
+      }
+      warehouse.commit(batch.toArray(Change[]::new));
+      batch.clear();
+    }
+    String query =
+        "MATCH (l:Load {firm: 'big'})-[:FOR]->(c:Customer) RETURN l.id, c.name ORDER BY c.name LIMIT 50";
+    var watched = new Watched(warehouse.planner, warehouse.key(query), warehouse.graph);
+    watched.buildIndexes();
+    watched.budget = 1000;
+
+    assertThat(watched.catchUp().rows()).hasSize(50).isEqualTo(warehouse.read(query).rows());
+    assertThat(watched.workWithParts()).isLessThan(40_000);
+    assertThat(watched.bytesWithParts()).isLessThan(20_000);
+  }
+
   /** Each user owns 100 documents, four folders deep, and 4,000 of all have the first tag. */
   private void fileDocuments() {
     for (int owner = 0; owner < 100; owner++) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the order in which a pattern is bound. It tries each of the cheapest first moves, goes on
@@ -70,6 +71,9 @@ final class MoveOrder {
    * runs once for a vertex however many rows come to it.
    */
   private static final double CANDIDATES_MARGIN = 8;
+
+  /** A guess at the visits by which a vertex that a seek has found comes to a ranking. */
+  private static final double VISITS_OF_A_MATCH = 4;
 
   private final Clause.Match match;
   private final Statistics statistics;
@@ -132,6 +136,11 @@ final class MoveOrder {
 
   static Chosen of(Clause.Match match, Draft draft) {
     MoveOrder order = new MoveOrder(match, draft);
+    Attempt inOrder = order.fromRankedEnd();
+    if (inOrder != null) {
+      draft.statistics.countOnRanking();
+      return inOrder.chosen();
+    }
     return order.new Attempt()
         .options().stream()
             .limit(FIRST_MOVES_TRIED)
@@ -140,6 +149,35 @@ final class MoveOrder {
             .map(order::improved)
             .orElseGet(() -> order.new Attempt())
             .chosen();
+  }
+
+  /**
+   * For a view whose seek has found very many vertices: a scan of the label that the query ranks,
+   * which goes on only from its best. It is null unless that looks no dearer than what the seek has
+   * already cost, so a wrong guess loses little.
+   */
+  private @Nullable Attempt fromRankedEnd() {
+    if (!statistics.hasMetFanOuts() || hasOwnAnchor || barrier.hidesAny()) {
+      return null;
+    }
+    List<Variable> ranked = newVariables(match).stream().filter(draft.lateReads::ranks).toList();
+    double met =
+        starts.anchors.stream()
+            .filter(each -> !ranked.contains(each.seek().node().variable()))
+            .mapToDouble(each -> statistics.atLeastAsMet(each.seek(), 0))
+            .max()
+            .orElse(0);
+    if (ranked.size() != 1 || met == 0) {
+      return null;
+    }
+    for (Option first : new Attempt().options()) {
+      if (first.move instanceof Move.Scan(var node) && ranked.contains(node.variable())) {
+        Attempt scan = new Attempt().complete(first);
+        double onward = (scan.visits - first.visits) * Math.min(1, Starts.RANKED_ROWS / met);
+        return first.visits + onward <= VISITS_OF_A_MATCH * met ? scan : null;
+      }
+    }
+    return null;
   }
 
   /** Whether a move finds all the vertices that a policy allows, and those may be many. */
