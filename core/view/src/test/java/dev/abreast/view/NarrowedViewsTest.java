@@ -26,8 +26,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class NarrowedViewsTest {
   private static final String AT_BAY = "MATCH (:Bay {id: 0})<-[:AT]-(l:Load) ";
   private static final String MAY_SEE = "EXISTS { (l)-[:BY]->(:Firm)<-[:FOR]-(:User {id: 1}) }";
+
+  /** Its permission is written so that no plan can start from it. */
   private static final String BOARD =
-      AT_BAY + "WHERE " + MAY_SEE + " RETURN l.id, l.n ORDER BY l.n DESC LIMIT 10";
+      AT_BAY
+          + "WHERE NOT EXISTS { (l)-[:BY]->(f:Firm) WHERE NOT (f)<-[:FOR]-(:User {id: 1}) } "
+          + "RETURN l.id, l.n ORDER BY l.n DESC LIMIT 10";
 
   private final Graph graph = new Graph();
   private final List<Watched> views = new ArrayList<>();
@@ -129,6 +133,13 @@ final class NarrowedViewsTest {
     check(watched, graph.pinNewest(), BOARD);
     assertThat(isHandedOver(watched)).isFalse();
     assertThat(watched.view.memoryBytes()).isLessThan(3000);
+  }
+
+  @Test
+  void theOperatorsKeepAQueryThatHasABetterStart() {
+    load(5000);
+    assertThat(isRanked(AT_BAY + "WHERE " + MAY_SEE + " RETURN l.id ORDER BY l.n LIMIT 10"))
+        .isFalse();
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.operator.lookup.Extent;
+import dev.abreast.view.pipeline.Plan;
 import dev.abreast.view.rowview.SliceStep.Window;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
@@ -52,7 +53,7 @@ public final class RowPlan {
   public final Extent extent;
 
   /** Whether only a narrowed view is likely to stay within the limits. Set while it is made. */
-  public boolean expectsManyDrivers;
+  boolean expectsManyDrivers;
 
   /** How many expressions its query has. */
   long parts;
@@ -155,6 +156,14 @@ public final class RowPlan {
       }
     }
     throw new IllegalStateException("a source has no vertex");
+  }
+
+  /** Whether the operators have found a better start than the hubs that its views would rank. */
+  public boolean isOutdoneBy(Plan operators) {
+    return ranking != null
+        && driver != null
+        && ((expectsManyDrivers && !operators.indexes().isEmpty())
+            || operators.ranksApartFrom(driver.legs.type(0), driver.legs.direction(0)));
   }
 
   /** An estimate of the heap that it takes. */
