@@ -7,6 +7,10 @@
  * nothing. One moment of that history, chosen freely, is the one that old disks are from. Terms and
  * elections are left out, since restart.pml covers each change by itself.
  *
+ * With OWN_DISKS, a removed voter that returns with its own disk counts as no fault. That is what a
+ * voter does that a standby has replaced, if nobody has emptied its folder. If that disk had gone
+ * back before, it still counts.
+ *
  * A node is a set of flags, and sorting the nodes merges the states that differ only in their names.
  */
 
@@ -51,6 +55,8 @@ hidden byte a, b, n, spare, size, faults;
 
 #ifdef SHRINKS_TO_ONE
 #define MAY_REMOVE (COUNT(VOTES) > 1)
+#elif defined(REPLACES_ONLY)
+#define MAY_REMOVE (COUNT(VOTES) > 2 && COUNT(VOTES) % 2 == 0)
 #else
 #define MAY_REMOVE (COUNT(VOTES) > 2)
 #endif
@@ -68,7 +74,19 @@ hidden byte a, b, n, spare, size, faults;
 #define ARE_CAUGHT_UP (COUNT(VOTES) % 2 == 1 || COUNT(VOTES) == 2 || COUNT(VOTES | HOLDS) == COUNT(VOTES))
 #endif
 
+#ifdef REPLACES_ONLY
+#define MAY_ADD (IS_NOT_ALONE && HAS_ROOM && COUNT(VOTES) % 2 == 1)
+#else
 #define MAY_ADD (IS_NOT_ALONE && HAS_ROOM && ARE_CAUGHT_UP)
+#endif
+
+#ifdef OWN_DISKS
+#define KEPT_BY_REMOVED (OLD | MOVED_ON | DAMAGED)
+#define FAULTY_REMOVED  (COUNT(OLD | MOVED_ON) - COUNT(OLD | MOVED_ON | VOTES))
+#else
+#define KEPT_BY_REMOVED OLD
+#define FAULTY_REMOVED  (COUNT(OLD) - COUNT(OLD | VOTES))
+#endif
 
 inline noteSize() {
   size = COUNT(VOTES);
@@ -114,7 +132,7 @@ inline lose(i) {
 inline commit() {
   d_step {
     underWay && MOST_HOLD(VOTES) && MOST_HOLD(VOTED) ->
-    for (a : 0 .. NODES - 1) { node[a] = node[a] & (IS(a, VOTES) -> ~VOTED : OLD) };
+    for (a : 0 .. NODES - 1) { node[a] = node[a] & (IS(a, VOTES) -> ~VOTED : KEPT_BY_REMOVED) };
     underWay = 0;
     moment = (moment == LOGGED -> COMMITTED : moment);
     noteSize()
@@ -134,8 +152,8 @@ inline chooseMoment() {
  * never had a second voter makes no promise about old disks.
  */
 inline checkNoMinorityLeads() {
-  faults = COUNT(DAMAGED) + COUNT(OLD) - COUNT(OLD | VOTES);
-  n = moment == COMMITTED && !underWay && hadSeveral && COUNT(MOVED_ON) == 0;
+  faults = COUNT(DAMAGED) + FAULTY_REMOVED;
+  n = moment == COMMITTED && !underWay && hadSeveral && COUNT(MOVED_ON | VOTES) == 0;
   assert(!n || faults > MINORITY(COUNT(VOTES))) /* no minority leads */
 }
 

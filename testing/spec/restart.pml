@@ -16,6 +16,9 @@
  * With OLD or NEW set, the voters change once, by joint consensus, from the first OLD of the records
  * to the first NEW. Entry 0 is the joint entry, so a log that holds it has begun the change, and one
  * that holds any of `finals` has ended it.
+ *
+ * With EXCLUSION, the first two voters may exclude the third, and then vouch for each other. The
+ * third goes on taking every step that it can, as a voter does that only seems to be absent.
  */
 
 #ifndef OLD
@@ -51,6 +54,14 @@ typedef Voter {
   unsigned named : 1;    /* it was given the token */
   unsigned holds : 1;    /* in memory: it has not spent the token */
 #endif
+#ifdef EXCLUSION
+  unsigned excludes : 1; /* in memory, like the next five: it tells its partner so */
+  unsigned blocks : 1;   /* it exchanges no message of Raft with the absent voter */
+  unsigned trusts : 1;   /* it has heard that its partner excludes that voter too */
+  unsigned dueLog : 6;   /* the partner's log then, until this voter has reached it */
+  unsigned dueTerm : 2;  /* the same for its term */
+  unsigned asked : 1;    /* its campaign has been able to reach the absent voter */
+#endif
   unsigned loading : 1   /* its log is a fetched checkpoint, which Raft doesn't know of yet */
 };
 
@@ -73,6 +84,11 @@ byte plain;              /* the entries that spend no token: commits, and barrie
 byte tokenVoters;        /* how many voters there were when the token was left, or 0 */
 byte stoppedLog;         /* the log of the token's owner when it stopped */
 byte stoppedTerm;        /* its term then, plus one; or 0 */
+#endif
+
+#ifdef EXCLUSION
+byte sent[TERMS + 1];    /* what each term's leader has been able to send to the absent voter */
+byte absentLed;          /* the terms that the absent voter has led */
 #endif
 
 hidden Voter spare;
@@ -157,6 +173,17 @@ hidden byte a, b, n, best, used, set, down, electable;
 #define PRE_VOTES(i, j)   true
 #endif
 
+#define ABSENT 2
+#define PARTNER(i) ((i) == 0)
+
+#if defined(EXCLUSION) && !defined(NO_BLOCKING)
+#define VOTE_PASSES(i, j)      (i == ABSENT -> v[j].asked : j != ABSENT || !v[i].blocks)
+#define APPEND_PASSES(i, T, e) (i == ABSENT -> sent[T] & BIT(e) : !(absentLed & BIT(T) && v[i].blocks))
+#else
+#define VOTE_PASSES(i, j)      true
+#define APPEND_PASSES(i, T, e) true
+#endif
+
 /* ---- Raft ---- */
 
 inline spendOnOwnEntry(i) {
@@ -172,6 +199,9 @@ inline stepDown(i) {
     if :: v[i].campaign -> v[a].votes = v[a].votes & ~BIT(v[i].campaign - 1) :: else fi;
     if :: v[i].leads -> v[a].acks = v[a].acks & ~OWNED_BY(v[i].term) :: else fi
   };
+#ifdef EXCLUSION
+  v[i].asked = 0;
+#endif
   v[i].campaign = 0;
   v[i].leads = 0
 }
@@ -199,6 +229,7 @@ inline stand(i, T) {
 inline vote(i, j) {
   d_step {
     j < VOTERS && v[j].campaign && !v[i].silent && v[j].log >= VOTES_BY(i) && BACKS(i, j) &&
+    VOTE_PASSES(i, j) &&
     (v[j].term > v[i].term || v[j].term == v[i].term && !v[i].voted) ->
     printf("%d votes for %d\n", i, j);
     enter(i, v[j].term);
@@ -247,7 +278,8 @@ inline store(i, T, e) {
 }
 
 #define TAKES(i, T, e) \
-  (T <= TERMS && written[T] & BIT(e) && !v[i].silent && !v[i].loading && T >= v[i].term)
+  (T <= TERMS && written[T] & BIT(e) && !v[i].silent && !v[i].loading && T >= v[i].term && \
+   APPEND_PASSES(i, T, e))
 
 inline append(i, T, e) {
   d_step { TAKES(i, T, e) && MAY_SEND(i, written[T], e) -> store(i, T, e) }
@@ -284,6 +316,10 @@ inline endStart(i) {
   v[i].start = 0
 }
 
+inline stopExcluding(i) {
+  v[i].excludes = 0; v[i].trusts = 0; v[i].dueLog = 0; v[i].dueTerm = 0
+}
+
 inline reboot(i) {
   printf("%d restarts\n", i);
 #ifdef RESTARTS
@@ -291,6 +327,10 @@ inline reboot(i) {
 #endif
   stepDown(i);
   v[i].loading = 0;
+#ifdef EXCLUSION
+  stopExcluding(i);
+  v[i].blocks = 0;
+#endif
 #ifdef TOKEN
   v[i].holds = 0;
   /* A token that its owner never wrote down is worth nothing. */
@@ -403,6 +443,21 @@ inline barrier(i, e) {
 #define HAS_HEARD(i) (ALL_OF(i, NAMED(HIGHEST(i))) && (!MAY_BE_OUTGROWN(i) || ALL_OF(i, NEW)))
 #endif
 
+/* A starting voter keeps the promise on which its partner may rely. */
+inline inherit(i, j) {
+#if defined(EXCLUSION) && !defined(NOT_INHERITED)
+  if :: i < ABSENT && v[i].silent && v[j].excludes -> v[i].blocks = 1 :: else fi
+#else
+  skip
+#endif
+}
+
+#ifdef VOUCHES_IN_A_CHANGE
+#define VOUCHES(j) (v[j].trusts && !v[j].dueLog && !v[j].dueTerm)
+#else
+#define VOUCHES(j) (v[j].trusts && !v[j].dueLog && !v[j].dueTerm && !(v[j].log & JOINT))
+#endif
+
 /* Voter j tells voter i its term and position. */
 inline answer(i, j) {
   d_step {
@@ -414,6 +469,10 @@ inline answer(i, j) {
     b = v[i].start;
     printf("%d answers %d\n", j, i);
     v[j].heard = v[j].heard | BIT(b - 1);
+#ifdef EXCLUSION
+    inherit(i, j);
+    if :: i < ABSENT && VOUCHES(j) -> v[ABSENT].heard = v[ABSENT].heard | BIT(b - 1) :: else fi;
+#endif
 #if defined(TOKEN) && !defined(KEPT_PAST_ROUND)
     if :: v[i].owner -> v[j].holds = 0 :: else fi;
 #endif
@@ -437,7 +496,95 @@ inline judge(i) {
   }
 }
 
+/* ---- An absent voter ---- */
+
+#ifdef EXCLUDES_WHILE_BEHIND
+#define MAY_EXCLUDE(i) (!v[i].silent)
+#elif defined(TOKEN) /* A voter is mute from the moment that it leaves its token. */
+#define MAY_EXCLUDE(i) (!v[i].start && !(v[i].owner && stoppedTerm == 0))
+#else
+#define MAY_EXCLUDE(i) (!v[i].start)
+#endif
+
+inline exclude(i) {
+  d_step {
+    MAY_EXCLUDE(i) && !v[i].excludes ->
+    printf("%d excludes %d\n", i, ABSENT);
+    v[i].excludes = 1;
+    v[i].blocks = 1
+  }
+}
+
+inline trust(i) {
+  d_step {
+    v[i].excludes && v[PARTNER(i)].excludes && !v[i].trusts ->
+    printf("%d hears that its partner excludes %d\n", i, ABSENT);
+    if :: v[PARTNER(i)].leads -> store(PARTNER(i), v[PARTNER(i)].term, ENTRIES - 1) :: else fi;
+#ifndef VOUCHES_AT_ONCE
+    v[i].dueLog = v[PARTNER(i)].log;
+    v[i].dueTerm = v[PARTNER(i)].term;
+#endif
+    v[i].trusts = 1
+  }
+}
+
+inline endExclusion(i) {
+  d_step { v[i].excludes -> printf("%d stops excluding\n", i); stopExcluding(i) }
+}
+
+#ifdef UNBLOCKS_ALONE
+#define IS_RELEASED(i) true
+#else
+#define IS_RELEASED(i) (!v[PARTNER(i)].trusts)
+#endif
+
+inline unblock(i) {
+  d_step {
+    v[i].blocks && !v[i].excludes && IS_RELEASED(i) -> printf("%d unblocks\n", i); v[i].blocks = 0
+  }
+}
+
+inline noteExclusion() {
+  for (b : 0 .. VOTERS - 1) {
+    if :: v[b].leads && !v[b].blocks -> sent[v[b].term] = written[v[b].term] :: else fi;
+    if :: v[b].leads && b == ABSENT -> absentLed = absentLed | BIT(v[b].term) :: else fi;
+    if :: v[b].campaign && !v[b].blocks -> v[b].asked = 1 :: else fi;
+    if
+    :: v[b].log >= v[b].dueLog && v[b].term >= v[b].dueTerm -> v[b].dueLog = 0; v[b].dueTerm = 0
+    :: else
+    fi
+  }
+}
+
+/* ---- Writing a voter off ---- */
+
+#ifdef WRITES_OFF_FREELY
+#define MAY_WRITE_OFF(j) v[j].silent
+#elif defined(WRITES_OFF_RUNNING)
+#define MAY_WRITE_OFF(j) (v[j].damaged || SUM(damaged) < MINORITY(VOTERS))
+#else
+#define MAY_WRITE_OFF(j) (v[j].silent && (v[j].damaged || SUM(damaged) < MINORITY(VOTERS)))
+#endif
+
+/* Voter i takes j, which is down, to have answered with an empty disk. It may return with its own. */
+inline writeOff(i, j) {
+  d_step {
+    j < VOTERS && i != j && v[i].start && !HAS(v[j].heard, v[i].start) && MAY_WRITE_OFF(j) ->
+    printf("%d writes %d off\n", i, j);
+#ifndef WRITES_OFF_FREELY
+    v[j].damaged = 1;
+#endif
+    v[j].heard = v[j].heard | BIT(v[i].start - 1)
+  }
+}
+
 /* ---- A clean stop ---- */
+
+#if defined(EXCLUSION) && !defined(TOKEN_WITH_ABSENT)
+#define MAY_HOLD(i, j)    (j != ABSENT || !v[i].blocks)
+#else
+#define MAY_HOLD(i, j)    true
+#endif
 
 #ifdef ANY_HOLDER
 #define HOLDERS_OF(count) 2
@@ -466,7 +613,7 @@ inline proposeCommit(i, e) {
 /* Voter i leaves its token with voter j, and may go on for a while. There is one token in all. */
 inline deposit(i, j) {
   d_step {
-    j < VOTERS && i != j && !v[i].start && !v[j].named &&
+    j < VOTERS && i != j && !v[i].start && !v[j].named && MAY_HOLD(i, j) &&
     MAX(i, j) < COUNTED_BY(i) && COUNTED_BY(j) == COUNTED_BY(i) &&
     (tokenVoters == 0 || tokenVoters == COUNTED_BY(i)) && SUM(named) < HOLDERS_OF(COUNTED_BY(i)) &&
     SUM(owner) == v[i].owner && stoppedTerm == 0 ->
@@ -496,6 +643,7 @@ inline redeem(i) {
   d_step {
     v[i].owner && v[i].silent && v[i].log == stoppedLog && v[i].term + 1 == stoppedTerm && UNSPENT &&
     EACH(VOIDS, 0) == 0 ->
+    for (b : 0 .. VOTERS - 1) { if :: v[b].holds -> inherit(i, b) :: else fi };
     admit(i, v[i].term, v[i].log);
 #ifdef ANY_HOLDER
     b = 0; do :: !v[b].holds -> b++ :: else -> break od;
@@ -588,14 +736,24 @@ inline copy(into, from) {
 #ifdef TOKEN
   into.owner = from.owner; into.named = from.named; into.holds = from.holds;
 #endif
+#ifdef EXCLUSION
+  into.excludes = from.excludes; into.blocks = from.blocks; into.trusts = from.trusts;
+  into.dueLog = from.dueLog; into.dueTerm = from.dueTerm; into.asked = from.asked;
+#endif
   into.loading = from.loading
 }
+
+#ifdef EXCLUSION
+#define KEEPS_PLACE(b) (b == FEWER || b == ABSENT)
+#else
+#define KEEPS_PLACE(b) (b == FEWER)
+#endif
 
 inline sortVoters() {
   for (a : 1 .. VOTERS - 1) {
     b = a;
     do
-    :: b > 0 && b != FEWER && IS_AFTER(b - 1, b) ->
+    :: b > 0 && !KEEPS_PLACE(b) && IS_AFTER(b - 1, b) ->
        copy(spare, v[b]); copy(v[b], v[b - 1]); copy(v[b - 1], spare); b--
     :: else -> break
     od
@@ -609,7 +767,7 @@ inline sortVoters() {
   :: answer(i, 0) :: answer(i, 1) :: answer(i, 2) :: answer(i, 3) :: answer(i, 4) :: judge(i) \
   :: restart(i) :: emptyDisk(i) \
   :: propose(i, 1) :: propose(i, 3) :: propose(i, 5) \
-  CHECKPOINT_STEPS(i) TOKEN_STEPS(i) \
+  CHECKPOINT_STEPS(i) TOKEN_STEPS(i) WRITE_OFF_STEPS(i) \
   FOR_ENTRY(i, 0) FOR_ENTRY(i, 1) FOR_ENTRY(i, 2) FOR_ENTRY(i, 3) FOR_ENTRY(i, 4) FOR_ENTRY(i, 5)
 #define FOR_ENTRY(i, e) \
   :: append(i, 1, e) :: append(i, 2, e) :: append(i, 3, e) :: oldDisk(i, e) :: barrier(i, e)
@@ -628,6 +786,15 @@ inline sortVoters() {
 #else
 #define TOKEN_STEPS(i)
 #endif
+
+#ifdef WRITE_OFF
+#define WRITE_OFF_STEPS(i) \
+  :: writeOff(i, 0) :: writeOff(i, 1) :: writeOff(i, 2) :: writeOff(i, 3) :: writeOff(i, 4)
+#else
+#define WRITE_OFF_STEPS(i)
+#endif
+
+#define EXCLUSION_STEPS(i) :: exclude(i) :: trust(i) :: endExclusion(i) :: unblock(i)
 
 active proctype cluster() {
 #if OLD != NEW
@@ -652,10 +819,16 @@ end:
 #if VOTERS > 4
        STEPS(4)
 #endif
+#ifdef EXCLUSION
+       EXCLUSION_STEPS(0) EXCLUSION_STEPS(1)
+#endif
        fi;
        d_step {
          commit();
          noteCaughtUp();
+#ifdef EXCLUSION
+         noteExclusion();
+#endif
 #ifdef EAGER
          takeHarmlessAnswers();
 #endif

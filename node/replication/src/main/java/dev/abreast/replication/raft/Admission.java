@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>A leader commits a barrier that it logged after being asked, and so without this voter. The
  *       barrier is the floor. A leader that is the only voter may be an old copy that the cluster
  *       has outgrown, so it is never asked.
- *   <li>Every voter answers in two successive rounds, as {@link RestartRules} says.
+ *   <li>Every voter answers in two successive rounds, as {@link RestartRules} says. A partner may
+ *       answer for a voter under {@link Exclusion}, and the operator by a {@link WriteOff}.
  *   <li>Every holder of the {@link StopToken} on its disk honours it, and gives a status. Its own
  *       log is the floor.
  * </ul>
@@ -55,6 +56,7 @@ final class Admission {
   private final Set<Address> loneLeaders = new HashSet<>();
   private Supplier<List<Address>> heardOf = List::of;
   private Map<Address, VoterStatus> previous = Map.of();
+  private WriteOff writeOff = WriteOff.NONE;
   private volatile @Nullable LogPosition floor;
   private volatile List<Address> loggedVoters = List.of();
   private volatile String reason = "asking the other voters what this one may have missed";
@@ -82,6 +84,11 @@ final class Admission {
     heardOf = othersHeardOf;
     transport.after(0, () -> new Round().ask());
     return admitted;
+  }
+
+  /** Counts from the next round on. Any thread may call it. */
+  void take(WriteOff latest) {
+    transport.execute(() -> writeOff = latest);
   }
 
   /** Whether this voter may back a candidate whose log ends here. */
@@ -177,6 +184,7 @@ final class Admission {
   private final class Round {
     private final Map<Address, VoterStatus> answers = new LinkedHashMap<>();
     private final boolean beganAdmitted = admitted.isDone();
+    private final WriteOff waived = writeOff;
     private int unanswered;
     private boolean over;
 
@@ -214,6 +222,9 @@ final class Admission {
       if (answer instanceof VoterStatus status) {
         onStatus.accept(voter, status);
         heard.add(voter);
+        if (writeOff.gone().contains(voter)) {
+          writeOff = WriteOff.NONE;
+        }
         admitByToken();
         silences.remove(voter);
         answers.put(voter, status);
@@ -229,10 +240,17 @@ final class Admission {
       weigh();
     }
 
+    /** A voter that is excluded would keep the first round waiting for seconds. */
+    private boolean lacksOnlyTheAbsent(RestartRules.Verdict verdict) {
+      return verdict instanceof Unheard unheard
+          && answers.keySet().containsAll(unheard.voters())
+          && RestartRules.answeredFor(config.self(), unheard.logged(), answers) != null;
+    }
+
     private void weigh() {
       RestartRules.Verdict verdict =
-          RestartRules.judge(config.self(), config.lists(), previous, answers);
-      if (over || (unanswered > 0 && !(verdict instanceof Admit))) {
+          RestartRules.judge(config.self(), config.lists(), previous, answers, waived);
+      if (over || (unanswered > 0 && !(verdict instanceof Admit) && !lacksOnlyTheAbsent(verdict))) {
         return;
       }
       over = true;

@@ -25,11 +25,13 @@ import org.jspecify.annotations.Nullable;
  * Carries a JRaft node's messages in and out, and holds it to what this voter knows and JRaft
  * doesn't. No request for a vote passes, either way, from a candidate below the floor, the
  * checkpoint or the applied state, and no append or checkpoint passes that contradicts the applied
- * state.
+ * state. Nothing goes to a voter under {@link Exclusion}.
  */
 final class Exchange implements RpcPlugin.Outbox {
   static final String GROUP = "abreast";
 
+  private static final Object EXCLUDED =
+      RaftMessages.refusal("the two other voters still exclude the one that was absent");
   private static final long VOTE_TIMEOUT_MILLIS = 10_000;
 
   /** Long enough for the others to notice a silent leader, and to elect another. */
@@ -39,6 +41,7 @@ final class Exchange implements RpcPlugin.Outbox {
   private final NodeImpl node;
   private final RaftDisk disk;
   private final Admission admission;
+  private final Exclusion exclusion;
   private final Transport transport;
   private final Executor workers;
   private final Consumer<Throwable> onFatal;
@@ -67,6 +70,7 @@ final class Exchange implements RpcPlugin.Outbox {
     self = parts.config().self();
     disk = parts.disk();
     admission = parts.admission();
+    exclusion = parts.exclusion();
     transport = parts.transport();
     workers = parts.workers();
     onFatal = parts.onFatal();
@@ -121,6 +125,10 @@ final class Exchange implements RpcPlugin.Outbox {
   @Override
   public void send(Address to, Object request, long timeoutMillis, InvokeCallback callback) {
     Consumer<Object> onAnswer = answer -> workers.execute(() -> callback.complete(answer, null));
+    if (exclusion.blocks(to)) {
+      onAnswer.accept(EXCLUDED);
+      return;
+    }
     Transport.Channel channel = Transport.Channel.CONTROL;
     switch (request) {
       case RequestVoteRequest vote when !mayStand() || !mayBack(LogPosition.of(vote)) -> {
@@ -168,7 +176,16 @@ final class Exchange implements RpcPlugin.Outbox {
   }
 
   /** Serves a request on the transport's thread, which keeps appends in order. */
-  void receive(Object request, Consumer<Object> reply) {
+  void receive(Address from, Object request, Consumer<Object> reply) {
+    if (exclusion.blocks(from)) {
+      reply.accept(EXCLUDED);
+    } else {
+      // An exclusion may begin while the request is served.
+      receive(request, answer -> reply.accept(exclusion.blocks(from) ? EXCLUDED : answer));
+    }
+  }
+
+  private void receive(Object request, Consumer<Object> reply) {
     RpcRequestClosure done = new RpcRequestClosure(new Reply(reply));
 
     switch (request) {
@@ -200,7 +217,7 @@ final class Exchange implements RpcPlugin.Outbox {
   void announce(LogPosition committed, List<Address> voters) {
     AppendEntriesRequest notice = overrides.commitNotice(committed);
     for (Address voter : voters) {
-      if (transport.isOpen(voter, Transport.Channel.BULK)) {
+      if (transport.isOpen(voter, Transport.Channel.BULK) && !exclusion.blocks(voter)) {
         transport.tell(voter, Transport.Channel.BULK, notice);
       }
     }
@@ -225,6 +242,12 @@ final class Exchange implements RpcPlugin.Outbox {
       return;
     }
     timeout.note(append);
+    for (int i = 0; i < append.getEntriesCount(); i++) {
+      if (append.getEntries(i).getOldPeersCount() > 0) {
+        // Among other voters, the partner may commit without this one.
+        exclusion.end();
+      }
+    }
     if (append.getEntriesCount() > 0) {
       overrides.makeRoomFor(append, disk.log());
     }

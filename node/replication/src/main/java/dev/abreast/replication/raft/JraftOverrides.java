@@ -52,6 +52,8 @@ import java.util.function.Consumer;
  *       LoneVoterTest.itBacksNoCandidate}.
  *   <li>Of a leader's offer of its checkpoint while it writes a newer one for a voter that it has
  *       outvoted. Test: {@code VoterTest.aLeaderThatRenewsItsCheckpointOffersNoOlderOne}.
+ *   <li>Of every message to or from a voter under {@link Exclusion}. Test: {@code
+ *       AbsentVoterTest.aVoterThatReturnsIsTakenBackOnlyByBoth}.
  *   <li>Of a second offer of a checkpoint, on which JRaft would throw. Test: {@code
  *       DownloadTest.anOfferThatIsRepeatedDuringTheLoadIsRefused}.
  * </ul>

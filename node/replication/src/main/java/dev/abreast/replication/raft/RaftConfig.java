@@ -17,6 +17,8 @@ import java.util.function.LongSupplier;
  * @param overruledVoters the operator's list, if that lacks this node and so has given way to
  *     {@code voters}. Otherwise it is empty
  * @param checkpointLogBytes the least log that is worth a checkpoint
+ * @param absenceMillis the silence after which one of three voters is {@linkplain Exclusion
+ *     excluded}
  */
 public record RaftConfig(
     Address self,
@@ -27,7 +29,11 @@ public record RaftConfig(
     PeerSecurity security,
     LongSupplier clockMillis,
     long checkpointLogBytes,
-    CommitRoom room) {
+    CommitRoom room,
+    long absenceMillis) {
+  /** Longer than a process takes to start again and open its port. */
+  public static final long ABSENCE_MILLIS = 10_000;
+
   /** With the system's clock, this process's heap, and the usual distance between checkpoints. */
   public RaftConfig(
       Address self,
@@ -44,7 +50,8 @@ public record RaftConfig(
         security,
         System::currentTimeMillis,
         CheckpointSchedule.LEAST_LOG_BYTES,
-        CommitRoom.OF_THIS_PROCESS);
+        CommitRoom.OF_THIS_PROCESS,
+        ABSENCE_MILLIS);
   }
 
   /** Every other node on its lists of voters. */

@@ -26,8 +26,11 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages between voters: JRaft's, as protobuf, and a few of our own. Each travels as its kind
@@ -65,10 +68,7 @@ final class RaftMessages {
               RaftMessages::writeLoss,
               in -> new LeaderLost(in.readLong(), readPosition(in))),
           own(Done.class, (_, _) -> {}, _ -> Done.DONE),
-          own(
-              Deposit.class,
-              RaftMessages::writeDeposit,
-              in -> new Deposit(in.readLong(), Peers.parseList(in.readUTF()))),
+          own(Deposit.class, RaftMessages::writeDeposit, RaftMessages::readDeposit),
           own(
               Redeem.class,
               RaftMessages::writeClaim,
@@ -92,7 +92,24 @@ final class RaftMessages {
           own(
               Welcome.class,
               RaftMessages::writeWelcome,
-              in -> new Welcome(in.readUTF(), in.readLong())));
+              in -> new Welcome(in.readUTF(), in.readLong())),
+          own(
+              SilenceCheck.class,
+              (check, out) -> out.writeUTF(Peers.list(check.voters())),
+              in -> new SilenceCheck(Peers.parseList(in.readUTF()))),
+          own(WriteOff.class, RaftMessages::writeWriteOff, RaftMessages::readWriteOff),
+          own(
+              Volunteer.class,
+              RaftMessages::writeVolunteer,
+              in -> new Volunteer(in.readLong(), readCapabilities(in))),
+          own(
+              Promotion.class,
+              (promotion, out) -> out.writeUTF(Peers.list(promotion.voters())),
+              in -> new Promotion(Peers.parseList(in.readUTF()))),
+          own(
+              Declined.class,
+              (declined, out) -> out.writeUTF(declined.reason()),
+              in -> new Declined(in.readUTF())));
 
   private RaftMessages() {}
 
@@ -130,8 +147,8 @@ final class RaftMessages {
     DONE
   }
 
-  /** A stopping voter leaves its {@link StopToken}. */
-  record Deposit(long token, List<Address> voters) {}
+  /** A stopping voter leaves its {@link StopToken}. Releases before 0.11.0 give no nonce. */
+  record Deposit(long token, List<Address> voters, long nonce) {}
 
   /** The process with this nonce asks whether its token is still unspent, and spends it. */
   record Redeem(long token, long nonce) {}
@@ -149,6 +166,18 @@ final class RaftMessages {
 
   /** What a newcomer must have stored before the leader adds it. */
   record Welcome(String clusterId, long epoch) {}
+
+  /** Is refused if one of these voters has just answered. */
+  record SilenceCheck(List<Address> voters) {}
+
+  /** A {@link Standby} offers to replace a voter that has been silent for so long. */
+  record Volunteer(long afterMillis, Capabilities capabilities) {}
+
+  /** The leader takes that offer, and will add the standby to these voters. */
+  record Promotion(List<Address> voters) {}
+
+  /** The leader needs a standby, and can't take this one. */
+  record Declined(String reason) {}
 
   /**
    * A message as it arrived.
@@ -189,6 +218,10 @@ final class RaftMessages {
         .setErrorCode(RaftError.EAGAIN.getNumber())
         .setErrorMsg(reason)
         .build();
+  }
+
+  static String reasonOf(Object answer) {
+    return answer instanceof ErrorResponse refusal ? refusal.getErrorMsg() : answer.toString();
   }
 
   /** Returns the parts that make up the message when they are joined. */
@@ -279,6 +312,52 @@ final class RaftMessages {
   private static void writeDeposit(Deposit deposit, DataOutputStream out) throws IOException {
     out.writeLong(deposit.token());
     out.writeUTF(Peers.list(deposit.voters()));
+    out.writeLong(deposit.nonce());
+  }
+
+  private static Deposit readDeposit(DataInputStream in) throws IOException {
+    return new Deposit(
+        in.readLong(), Peers.parseList(in.readUTF()), in.available() == 0 ? 0 : in.readLong());
+  }
+
+  private static void writeWriteOff(WriteOff writeOff, DataOutputStream out) throws IOException {
+    out.writeUTF(Peers.list(writeOff.gone()));
+    for (Map.Entry<Address, Long> voter : writeOff.nonces().entrySet()) {
+      out.writeUTF(voter.getKey().toString());
+      out.writeLong(voter.getValue());
+    }
+  }
+
+  private static WriteOff readWriteOff(DataInputStream in) throws IOException {
+    List<Address> gone = Peers.parseList(in.readUTF());
+    Map<Address, Long> nonces = new HashMap<>();
+    while (in.available() > 0) {
+      nonces.put(readAddress(in), in.readLong());
+    }
+    return new WriteOff(gone, nonces);
+  }
+
+  private static void writeVolunteer(Volunteer offer, DataOutputStream out) throws IOException {
+    out.writeLong(offer.afterMillis());
+    writeCapabilities(offer.capabilities(), out);
+  }
+
+  private static void writeCapabilities(Capabilities able, DataOutputStream out)
+      throws IOException {
+    out.writeInt(able.level());
+    out.writeLong(able.capacityBytes());
+    out.writeLong(able.heapBytes());
+  }
+
+  private static Capabilities readCapabilities(DataInputStream in) throws IOException {
+    return new Capabilities(in.readInt(), in.readLong(), in.readLong());
+  }
+
+  /** It ends a status, where releases before 0.11.0 pass over it. */
+  private static @Nullable Absence readAbsence(DataInputStream in) throws IOException {
+    return in.available() == 0 || !in.readBoolean()
+        ? null
+        : new Absence(readAddress(in), Absence.Stage.valueOf(in.readUTF()), in.readLong());
   }
 
   private static void writeClaim(Redeem claim, DataOutputStream out) throws IOException {
@@ -299,14 +378,19 @@ final class RaftMessages {
     out.writeUTF(status.clusterId());
     out.writeBoolean(status.whole());
     out.writeBoolean(status.leads());
-    out.writeInt(status.capabilities().level());
-    out.writeLong(status.capabilities().capacityBytes());
-    out.writeLong(status.capabilities().heapBytes());
+    writeCapabilities(status.capabilities(), out);
     out.writeInt(status.quorum());
     out.writeLong(status.epoch());
     out.writeLong(status.agreedMillis());
     out.writeUTF(Peers.list(status.leaving()));
     out.writeUTF(Peers.list(status.joining()));
+    Absence absence = status.absence();
+    out.writeBoolean(absence != null);
+    if (absence != null) {
+      out.writeUTF(absence.voter().toString());
+      out.writeUTF(absence.stage().name());
+      out.writeLong(absence.partnerNonce());
+    }
   }
 
   /**
@@ -324,12 +408,13 @@ final class RaftMessages {
               in.readUTF(),
               in.readBoolean(),
               in.readBoolean(),
-              new Capabilities(in.readInt(), in.readLong(), in.readLong()),
+              readCapabilities(in),
               in.readInt(),
               in.readLong(),
               in.readLong(),
               Peers.parseList(in.readUTF()),
-              Peers.parseList(in.readUTF()));
+              Peers.parseList(in.readUTF()),
+              readAbsence(in));
       return OutdatedPeer.isAt(status.capabilities().level())
           ? refusal(OutdatedPeer.REASON)
           : status;

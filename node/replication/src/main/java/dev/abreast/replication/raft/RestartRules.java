@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +47,14 @@ final class RestartRules {
    *
    * @param lists those of voters that it was started with. Each is judged by itself, since together
    *     they may name more voters than the cluster ever had
+   * @param writeOff the operator's latest
    */
   static Verdict judge(
       Address self,
       List<List<Address>> lists,
       Map<Address, VoterStatus> first,
-      Map<Address, VoterStatus> second) {
+      Map<Address, VoterStatus> second,
+      WriteOff writeOff) {
     // The longest log knows the newest membership. On a tie, the voter's own word counts.
     VoterStatus highest = Objects.requireNonNull(second.get(self));
     for (VoterStatus other : second.values()) {
@@ -68,6 +71,11 @@ final class RestartRules {
       if (mayBeOutgrown(highest, configured, second)) {
         needed.addAll(configured);
       }
+    }
+    List<Address> gone = writeOff.goneIn(second);
+    needed.removeAll(gone);
+    if (second.values().stream().anyMatch(VoterStatus::showsHistory)) {
+      needed.remove(answeredFor(self, voters, second));
     }
     List<Address> unheard = new ArrayList<>();
     long term = highest.term();
@@ -96,7 +104,7 @@ final class RestartRules {
     }
     Stuck stuck =
         second.values().stream().anyMatch(VoterStatus::showsHistory)
-            ? lostMajority(highest, second)
+            ? lostMajority(highest, voter -> gone.contains(voter) || isDamaged(second.get(voter)))
             : disagreement(voters, second);
     if (stuck == null && !clusters.isEmpty() && highest.position().equals(LogPosition.NONE)) {
       // Voters count as whole from the founding, before they have copied the first checkpoint.
@@ -111,6 +119,27 @@ final class RestartRules {
         ? stuck
         : new Admit(
             term, highest.position(), voters, clusters.isEmpty() ? "" : clusters.getFirst());
+  }
+
+  /** The absent voter that need not answer, since this one's partner in its exclusion has. */
+  static @Nullable Address answeredFor(
+      Address self, List<Address> voters, Map<Address, VoterStatus> heard) {
+    for (Address partner : voters) {
+      VoterStatus status = heard.get(partner);
+      Address absent = status == null || partner.equals(self) ? null : status.answersFor();
+      if (status != null
+          && absent != null
+          && !absent.equals(self)
+          && voters.contains(self)
+          && Set.copyOf(status.voters()).equals(Set.copyOf(voters))) {
+        return absent;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isDamaged(@Nullable VoterStatus status) {
+    return status != null && !status.whole();
   }
 
   private static Stuck outgrown(VoterStatus lone) {
@@ -142,18 +171,15 @@ final class RestartRules {
   }
 
   /** A removal that the longest log has begun may have ended, and left the rest to decide alone. */
-  private static @Nullable Stuck lostMajority(
-      VoterStatus highest, Map<Address, VoterStatus> heard) {
-    Stuck stuck = lostMajority(highest.voters(), heard);
+  private static @Nullable Stuck lostMajority(VoterStatus highest, Predicate<Address> isLost) {
+    Stuck stuck = lostMajority(highest.voters(), isLost);
     List<Address> remaining =
         highest.voters().stream().filter(voter -> !highest.leaving().contains(voter)).toList();
-    return stuck != null ? stuck : lostMajority(remaining, heard);
+    return stuck != null ? stuck : lostMajority(remaining, isLost);
   }
 
-  private static @Nullable Stuck lostMajority(
-      List<Address> voters, Map<Address, VoterStatus> heard) {
-    List<Address> lost =
-        voters.stream().filter(voter -> !Objects.requireNonNull(heard.get(voter)).whole()).toList();
+  private static @Nullable Stuck lostMajority(List<Address> voters, Predicate<Address> isLost) {
+    List<Address> lost = voters.stream().filter(isLost).toList();
     if (lost.size() < Peers.majorityOf(voters)) {
       return null;
     }

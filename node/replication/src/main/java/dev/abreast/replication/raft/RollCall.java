@@ -17,6 +17,19 @@ final class RollCall {
   /** The answers that came within a few seconds. */
   static Map<Address, VoterStatus> take(
       Transport transport, Collection<Address> others, RaftMessages.Ask question) {
+    Map<Address, VoterStatus> heard = new HashMap<>();
+    ask(transport, others, question)
+        .forEach((voter, answer) -> {
+          if (answer instanceof VoterStatus status) {
+            heard.put(voter, status);
+          }
+        });
+    return heard;
+  }
+
+  /** Each one's answer to any request, with a refusal for those that gave none. */
+  static Map<Address, Object> ask(
+      Transport transport, Collection<Address> others, Object question) {
     Map<Address, CompletableFuture<Object>> asked = new HashMap<>();
     for (Address voter : others) {
       CompletableFuture<Object> answer = new CompletableFuture<>();
@@ -26,12 +39,8 @@ final class RollCall {
           voter,
           answer.completeOnTimeout(RaftMessages.refusal("no answer"), ANSWER_MILLIS, MILLISECONDS));
     }
-    Map<Address, VoterStatus> heard = new HashMap<>();
-    asked.forEach((voter, answer) -> {
-      if (answer.join() instanceof VoterStatus status) {
-        heard.put(voter, status);
-      }
-    });
-    return heard;
+    Map<Address, Object> answers = new HashMap<>();
+    asked.forEach((voter, answer) -> answers.put(voter, answer.join()));
+    return answers;
   }
 }

@@ -1,6 +1,7 @@
 package dev.abreast.replication.raft;
 
 import dev.abreast.graph.Head;
+import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
 import java.io.IOException;
@@ -43,6 +44,9 @@ public interface StateMachine {
   default boolean isUnreleased(ByteBuffer entry) {
     return false;
   }
+
+  /** Throws if a node could not do a voter's work here. Any thread may ask. */
+  default void vet(Address node, Capabilities capabilities) {}
 
   /** The feature level that an entry was written at. */
   default int levelOf(ByteBuffer entry) {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,21 +36,26 @@ record StopToken(long number, List<Address> holders, Membership members) {
   private static final FileFormat FORMAT = new FileFormat(0x41425354, 1);
   private static final long DEPOSIT_MILLIS = 1_000;
 
-  /** Leaves a token with the first voters that take it. Returns null if too few do. */
-  static @Nullable StopToken deposit(Address self, Membership members, Transport transport) {
+  /**
+   * Leaves a token with the first voters that take it. Returns null if too few do.
+   *
+   * @param excluded these get none, since the voter may be admitted without their knowing
+   */
+  static @Nullable StopToken deposit(
+      Address self, long nonce, Membership members, Set<Address> excluded, Transport transport) {
     List<Address> voters = members.voters();
     int needed = voters.size() - Peers.majorityOf(voters);
     if (needed == 0 || !members.outgoing().isEmpty() || !voters.contains(self)) {
       return null;
     }
-    RaftMessages.Deposit deposit = new RaftMessages.Deposit(new SecureRandom().nextLong(), voters);
+    RaftMessages.Deposit deposit =
+        new RaftMessages.Deposit(new SecureRandom().nextLong(), voters, nonce);
     CompletableFuture<@Nullable StopToken> token = new CompletableFuture<>();
     List<Address> holders = new ArrayList<>();
-    List<Address> answered = new ArrayList<>(List.of(self));
-    for (Address voter : voters) {
-      if (voter.equals(self)) {
-        continue;
-      }
+    List<Address> asked =
+        voters.stream().filter(voter -> !voter.equals(self) && !excluded.contains(voter)).toList();
+    List<Address> answered = new ArrayList<>();
+    for (Address voter : asked) {
       transport.call(
           voter,
           Transport.Channel.CONTROL,
@@ -62,7 +68,7 @@ record StopToken(long number, List<Address> holders, Membership members) {
             }
             if (holders.size() == needed) {
               token.complete(new StopToken(deposit.token(), List.copyOf(holders), members));
-            } else if (answered.size() == voters.size()) {
+            } else if (answered.size() == asked.size()) {
               token.complete(null);
             }
           });

@@ -29,6 +29,8 @@ final class Transport implements AutoCloseable {
   /** TCP's own retries back off for minutes, so a link this silent is dialled afresh. */
   private static final long SILENCE_NANOS = SECONDS.toNanos(2);
 
+  private static final long JUST_NANOS = SECONDS.toNanos(4);
+
   /** How a voter begins its refusal of a link that was meant for another voter. */
   private static final String OTHER_NAME = "it calls itself ";
 
@@ -74,6 +76,11 @@ final class Transport implements AutoCloseable {
       network.close();
       throw e;
     }
+    startTimingCalls();
+  }
+
+  /** From now on a call fails if it is not answered in time. {@link #listen} does this too. */
+  void startTimingCalls() {
     sweep();
   }
 
@@ -101,6 +108,17 @@ final class Transport implements AutoCloseable {
 
   boolean isOpen(Address to, Channel channel) {
     return dialler(to, channel).isOpen();
+  }
+
+  /** How many calls a node has answered, be it with a refusal. */
+  long answers(Address from) {
+    return dialler(from, Channel.CONTROL).answers.get() + dialler(from, Channel.BULK).answers.get();
+  }
+
+  /** Whether it has within the time in which a voter without a leader asks every other. */
+  boolean hasJustAnswered(Address from) {
+    Dialler dialler = dialler(from, Channel.CONTROL);
+    return dialler.answers.get() > 0 && System.nanoTime() - dialler.answeredNanos < JUST_NANOS;
   }
 
   /** The size of the appends that a voter has been sent and has yet to answer. */
@@ -155,6 +173,8 @@ final class Transport implements AutoCloseable {
     private @Nullable Link link;
     private @Nullable String misdirection;
     private long heardNanos;
+    private volatile long answeredNanos;
+    private final AtomicLong answers = new AtomicLong();
 
     Dialler(Route route) {
       this.route = route;
@@ -205,6 +225,8 @@ final class Transport implements AutoCloseable {
       Call call;
       synchronized (this) {
         heardNanos = System.nanoTime();
+        answeredNanos = heardNanos;
+        answers.incrementAndGet();
         call = pending.remove(frame.call());
       }
       if (call != null) {

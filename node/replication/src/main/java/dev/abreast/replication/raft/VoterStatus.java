@@ -2,6 +2,7 @@ package dev.abreast.replication.raft;
 
 import dev.abreast.replication.peer.Address;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a voter says of itself to one that is starting.
@@ -19,6 +20,7 @@ import java.util.List;
  *     knows of, or 0 if it knows of none
  * @param leaving those of its voters whose removal its log has begun and not ended
  * @param joining the same for those that are being added
+ * @param absence null unless it has something to say of an absent voter
  */
 record VoterStatus(
     long nonce,
@@ -33,7 +35,8 @@ record VoterStatus(
     long epoch,
     long agreedMillis,
     List<Address> leaving,
-    List<Address> joining) {
+    List<Address> joining,
+    @Nullable Absence absence) {
 
   /**
    * Whether its log names a single voter, though the other has known several since. That voter
@@ -45,6 +48,13 @@ record VoterStatus(
         && other.voters.size() > 1
         && other.epoch % 2 == 0
         && other.epoch > epoch;
+  }
+
+  /** The absent voter for which this answer stands too, or null. */
+  @Nullable Address answersFor() {
+    return absence != null && absence.stage() == Absence.Stage.VOUCHING && voters.size() == 3
+        ? absence.voter()
+        : null;
   }
 
   /** Whether it holds commits, or held some and has lost them. */

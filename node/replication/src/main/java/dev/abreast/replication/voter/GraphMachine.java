@@ -7,6 +7,9 @@ import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
 import dev.abreast.graph.Head;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Capabilities;
 import dev.abreast.replication.raft.Proposal;
 import dev.abreast.replication.raft.StateMachine;
@@ -63,6 +66,21 @@ final class GraphMachine implements StateMachine {
   }
 
   @Override
+  public void vet(Address node, Capabilities capabilities) {
+    if (capabilities.level() < FeatureLevel.NEWEST.number()) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST, node + " runs an older release than the leader: upgrade it first");
+    }
+    long sizeBytes = graph().stats().sizeBytes();
+    if (capabilities.capacityBytes() < sizeBytes) {
+      throw new AbreastException(
+          ErrorCode.BAD_REQUEST,
+          "%s is too small: it has room for %d MiB, and the graph takes %d MiB"
+              .formatted(node, capabilities.capacityBytes() >> 20, sizeBytes >> 20));
+    }
+  }
+
+  @Override
   public int level() {
     return graph().level().number();
   }
@@ -74,10 +92,7 @@ final class GraphMachine implements StateMachine {
 
   @Override
   public Capabilities capabilities() {
-    return new Capabilities(
-        FeatureLevel.NEWEST.number(),
-        options.roomBytes(graph().stats()),
-        Runtime.getRuntime().maxMemory());
+    return Capabilities.of(options, graph());
   }
 
   /** The newest revision that the listener has heard of. Any thread may ask. */

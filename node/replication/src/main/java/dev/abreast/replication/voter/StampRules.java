@@ -6,8 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Stamp;
-import dev.abreast.model.AbreastException;
-import dev.abreast.model.ErrorCode;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Capabilities;
 import dev.abreast.replication.raft.RaftNode;
@@ -85,21 +83,6 @@ final class StampRules {
         ? new Stamp(now.level(), timeMillis, steadyMillis, now.limitBytes(), now.heapBytes())
         : new Stamp(
             decided.level(), timeMillis, steadyMillis, decided.limitBytes(), decided.heapBytes());
-  }
-
-  /** Throws if a node could not do a voter's work here. */
-  void vet(Address node, Capabilities capabilities) {
-    if (capabilities.level() < FeatureLevel.NEWEST.number()) {
-      throw new AbreastException(
-          ErrorCode.BAD_REQUEST, node + " runs an older release than the leader: upgrade it first");
-    }
-    long sizeBytes = graph.get().stats().sizeBytes();
-    if (capabilities.capacityBytes() < sizeBytes) {
-      throw new AbreastException(
-          ErrorCode.BAD_REQUEST,
-          "%s is too small: it has room for %d MiB, and the graph takes %d MiB"
-              .formatted(node, capabilities.capacityBytes() >> 20, sizeBytes >> 20));
-    }
   }
 
   private void review() {

@@ -26,7 +26,7 @@ class HeldTokensTest {
 
   @BeforeEach
   void deposit() {
-    assertThat(tokens.take(OWNER, new RaftMessages.Deposit(7, VOTERS), MEMBERS)).isTrue();
+    assertThat(tokens.take(OWNER, new RaftMessages.Deposit(7, VOTERS, 1), MEMBERS)).isTrue();
   }
 
   @Test
@@ -75,7 +75,7 @@ class HeldTokensTest {
     Membership changing = new Membership(VOTERS, VOTERS.subList(1, 3));
 
     assertThat(tokens.redeem(OWNER, CLAIM, changing)).isFalse();
-    assertThat(tokens.take(OWNER, new RaftMessages.Deposit(9, VOTERS.subList(0, 2)), MEMBERS))
+    assertThat(tokens.take(OWNER, new RaftMessages.Deposit(9, VOTERS.subList(0, 2), 1), MEMBERS))
         .isFalse();
   }
 

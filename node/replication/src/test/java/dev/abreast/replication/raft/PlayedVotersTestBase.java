@@ -161,7 +161,8 @@ abstract class PlayedVotersTestBase {
           epoch,
           0,
           List.of(),
-          joining);
+          joining,
+          null);
     }
 
     void awaitRounds(int count) throws InterruptedException {
@@ -293,7 +294,8 @@ abstract class PlayedVotersTestBase {
                 PeerSecurity.none(),
                 System::currentTimeMillis,
                 1L << 40,
-                room),
+                room,
+                Long.MAX_VALUE),
             machine);
     node.start();
   }

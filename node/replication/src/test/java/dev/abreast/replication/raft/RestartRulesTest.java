@@ -41,7 +41,8 @@ class RestartRulesTest {
     Map<Address, VoterStatus> answers = answers(members, emptied);
 
     var lists = Stream.of(configured.split("/", -1)).map(RestartRulesTest::voters).toList();
-    var verdict = RestartRules.judge(voters("a").getFirst(), lists, answers, answers);
+    var verdict =
+        RestartRules.judge(voters("a").getFirst(), lists, answers, answers, WriteOff.NONE);
 
     if (unheard.isEmpty()) {
       assertThat(verdict).isInstanceOf(RestartRules.Admit.class);
@@ -68,7 +69,8 @@ class RestartRulesTest {
     Map<Address, VoterStatus> answers = answers(members, emptied);
 
     var verdict =
-        RestartRules.judge(voters("a").getFirst(), List.of(members.everyone()), answers, answers);
+        RestartRules.judge(
+            voters("a").getFirst(), List.of(members.everyone()), answers, answers, WriteOff.NONE);
 
     assertThat(verdict).isInstanceOf(isLost ? RestartRules.Stuck.class : RestartRules.Admit.class);
   }
@@ -91,7 +93,8 @@ class RestartRulesTest {
               2,
               0,
               members.leaving(),
-              members.joining()));
+              members.joining(),
+              null));
     }
     return answers;
   }

@@ -71,14 +71,16 @@ class StampRulesTest extends VotersTestBase {
 
   @Test
   void aNewcomerOfAnOlderReleaseIsRefused() {
-    try (Graph graph = new Graph()) {
-      var rules = new StampRules(null, () -> graph, () -> {});
+    GraphMachine machine = GraphMachine.offline();
+    try {
       Address node = new Address("newcomer", 7400);
       int newest = FeatureLevel.NEWEST.number();
 
-      rules.vet(node, new Capabilities(newest, 1 << 30, 1 << 30));
-      assertThatThrownBy(() -> rules.vet(node, new Capabilities(newest - 1, 1 << 30, 1 << 30)))
+      machine.vet(node, new Capabilities(newest, 1 << 30, 1 << 30));
+      assertThatThrownBy(() -> machine.vet(node, new Capabilities(newest - 1, 1 << 30, 1 << 30)))
           .hasMessageContaining("runs an older release");
+    } finally {
+      machine.close();
     }
   }
 

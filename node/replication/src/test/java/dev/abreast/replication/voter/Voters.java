@@ -9,9 +9,11 @@ import dev.abreast.graph.Block;
 import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.GraphOptions;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import dev.abreast.model.RetryKey;
@@ -20,6 +22,7 @@ import dev.abreast.model.VertexId;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.PeerSecurity;
 import dev.abreast.replication.raft.CommitRoom;
+import dev.abreast.replication.raft.Crashes;
 import dev.abreast.replication.raft.Ports;
 import dev.abreast.replication.raft.RaftConfig;
 import dev.abreast.replication.raft.RaftNode;
@@ -32,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,6 +58,9 @@ final class Voters implements AutoCloseable {
   long checkpointLogBytes = 64L << 20;
   CommitRoom room = CommitRoom.OF_THIS_PROCESS;
   boolean keepsBlocks;
+
+  /** Unless a test lowers it, no voter is excluded, however slow the machine is. */
+  long absenceMillis = Long.MAX_VALUE;
 
   /** One address and folder, which a voter may run on. */
   final class Node implements Voter.Listener {
@@ -97,7 +104,8 @@ final class Voters implements AutoCloseable {
           PeerSecurity.none(),
           () -> System.currentTimeMillis() + clockOffsetMillis,
           checkpointLogBytes,
-          room);
+          room,
+          absenceMillis);
     }
 
     /** Holds the apply thread at its next block, as a long replay would. */
@@ -117,6 +125,12 @@ final class Voters implements AutoCloseable {
         voter = null;
         graph = null;
       }
+    }
+
+    /** Stops without a word to the others, and so without a stop token. */
+    void crash() throws IOException {
+      Crashes.silence(voter.raft);
+      stop();
     }
 
     boolean leads() {
@@ -223,6 +237,31 @@ final class Voters implements AutoCloseable {
         node.start();
       }
     }
+  }
+
+  void startEach(List<Node> some) throws IOException {
+    for (Node node : some) {
+      node.start();
+    }
+  }
+
+  /**
+   * Asks again, as the command does, while voters start or the one that is gone has just answered.
+   */
+  void writeOff(Node asked, Node gone) {
+    await(
+        "a write-off",
+        () -> {
+          try {
+            asked.voter.writeOff(List.of(gone.address)).join();
+            return true;
+          } catch (CompletionException e) {
+            assertThat(((AbreastException) e.getCause()).code())
+                .as("%s", e)
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+            return false;
+          }
+        });
   }
 
   void stopAll() throws IOException {

@@ -83,16 +83,7 @@ final class Churn {
 
   private void restartOnAnyDisk(TestedNode node) throws IOException, InterruptedException {
     NodeProcess.kill(List.of(node));
-    int kind = chance.random().nextInt(4);
-    if (kind == 0) {
-      log.accept("restarting " + node + " on its own disk");
-    } else if (kind == 1 || !node.disk.hasCopy()) {
-      log.accept("restarting " + node + " on an empty disk");
-      node.disk.wipe();
-    } else {
-      log.accept("restarting " + node + " on an old disk");
-      node.disk.restore();
-    }
+    log.accept("restarting " + node + " on " + node.disk.keepWipeOrRestore(chance.random()));
     node.start();
   }
 }

@@ -153,6 +153,13 @@ public final class Cluster implements AutoCloseable {
     SystemCommand.run(launcher.toString(), "voters", action, voter.address, url, "--timeout=60");
   }
 
+  void writeOff(List<TestedNode> gone, TestedNode via) throws IOException, InterruptedException {
+    var command = new ArrayList<>(List.of(launcher.toString(), "voters", "write-off"));
+    gone.forEach(voter -> command.add(voter.address));
+    command.addAll(List.of("--url=" + via.url, "--timeout=120"));
+    SystemCommand.run(command.toArray(String[]::new));
+  }
+
   void define(Map<String, ?> definitions) throws IOException, InterruptedException {
     Path file = Files.write(Files.createTempFile("names", ".json"), ValueJson.encode(definitions));
     try {

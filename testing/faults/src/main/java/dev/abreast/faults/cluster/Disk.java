@@ -29,6 +29,19 @@ record Disk(Path data, Path oldCopy) {
     SystemCommand.run("cp", "-a", oldCopy.toString(), data.toString());
   }
 
+  /** Does one of these at random, and says what the node then has. */
+  String keepWipeOrRestore(RandomGenerator random) throws IOException, InterruptedException {
+    int kind = random.nextInt(4);
+    if (kind == 0) {
+      return "its own disk";
+    } else if (kind == 1 || !hasCopy()) {
+      wipe();
+      return "an empty disk";
+    }
+    restore();
+    return "an old disk";
+  }
+
   /** Flips a bit of one file, cuts it short or deletes it, and says which. */
   String damage(RandomGenerator random) throws IOException {
     List<Path> files;

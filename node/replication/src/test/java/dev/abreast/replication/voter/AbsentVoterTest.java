@@ -1,0 +1,154 @@
+package dev.abreast.replication.voter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.replication.voter.Voters.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Of three voters, C is absent, and A and B have excluded it. */
+class AbsentVoterTest extends VotersTestBase {
+  private Node a;
+  private Node b;
+  private Node c;
+  private Path earlyDiskOfB;
+  private long revision;
+
+  @BeforeEach
+  void excludeC() throws IOException {
+    voters.absenceMillis = 1_200;
+    voters.start(3);
+    voters.awaitAll(voters.commit(3, 10));
+    b = voters.followers().getFirst();
+    b.stop();
+    earlyDiskOfB = b.saveDisk();
+    b.start().awaitRevision(3);
+    c = voters.all().stream().filter(node -> !node.equals(b)).findFirst().orElseThrow();
+    a = voters.all().stream().filter(node -> !List.of(b, c).contains(node)).findAny().orElseThrow();
+    c.stop();
+    revision = voters.commit(3, 10);
+    awaitExclusion();
+  }
+
+  @Test
+  void eitherComesBackFromACrashOnAnyDisk() throws IOException {
+    long seed = Long.getLong("seed", 1);
+    Random random = new Random(seed);
+    for (int round = 0; round < Integer.getInteger("rounds", 6); round++) {
+      Node victim = random.nextBoolean() ? voters.leader() : b;
+      Voters.submit(voters.leader().voter, voters.nextCommit(10)).join();
+      revision = voters.commit(1, 10);
+      victim.crash();
+      if (round % 3 == 1) {
+        victim.wipe();
+      } else if (round % 3 == 2 && victim.equals(b)) {
+        b.restoreDisk(earlyDiskOfB);
+      }
+      victim.start();
+      assertNextCommitFollows();
+      awaitExclusion();
+    }
+
+    c.start().awaitRevision(revision);
+    b.stop();
+    assertNextCommitFollows();
+  }
+
+  /** Both on old disks, they might be a minority of five voters by now. */
+  @Test
+  void afterACrashOfBothTheyWaitForTheThird() throws IOException {
+    a.crash();
+    b.crash();
+
+    a.start();
+    b.start().awaitWaitingFor(c.address.toString());
+    voters.assertNobodyLeads();
+
+    c.start();
+    assertNextCommitFollows();
+  }
+
+  /** For all that A knows, B runs, and would vouch for it after a crash. */
+  @Test
+  void aVoterThatReturnsIsTakenBackOnlyByBoth() throws IOException {
+    b.crash();
+    c.start();
+
+    a.awaitWaitingFor("write-off " + b.address);
+    voters.assertNobodyLeads();
+
+    b.start();
+    assertNextCommitFollows();
+    voters.awaitAll(revision);
+  }
+
+  @Test
+  void aPartnerThatIsWrittenOffBindsNoLonger() throws IOException {
+    b.crash();
+    c.start();
+    a.awaitWaitingFor("write-off " + b.address);
+
+    voters.writeOff(a, b);
+
+    assertNextCommitFollows();
+  }
+
+  @Test
+  void aPartnerThatStopsCleanlyBindsNoLonger() throws IOException {
+    b.stop();
+    c.start();
+    voters.await("A to hear from C", () -> a.voter.stats().excluded() == null);
+
+    assertThat(String.valueOf(a.voter.waitingFor())).doesNotContain("write-off");
+  }
+
+  @Test
+  void onceItIsBackAnOldDiskAndAVoterThatMissedCommitsElectNobody() throws IOException {
+    b.crash();
+    Path duringExclusion = b.saveDisk();
+    b.start();
+    c.start();
+    voters.awaitAll(revision);
+    a.stop();
+    revision = voters.commit(3, 10);
+    a.start().awaitRevision(revision);
+    c.crash();
+    b.crash();
+    b.restoreDisk(duringExclusion);
+    a.crash();
+
+    a.start();
+    b.start().awaitWaitingFor(c.address.toString());
+    voters.assertNobodyLeads();
+
+    c.start();
+    assertNextCommitFollows();
+  }
+
+  @Test
+  void theClusterCanStillGrowToFive() throws IOException {
+    c.start().awaitRevision(revision);
+
+    for (int i = 0; i < 2; i++) {
+      Node newcomer = voters.add().start();
+      voters.leader().voter.addVoter(newcomer.address).join();
+      voters.awaitAll(revision);
+    }
+
+    assertThat(voters.leader().voter.voters()).hasSize(5);
+  }
+
+  private void awaitExclusion() {
+    for (Node node : List.of(a, b)) {
+      voters.await("an exclusion", () -> c.address.equals(node.voter.stats().excluded()));
+    }
+  }
+
+  private void assertNextCommitFollows() {
+    assertThat(voters.commit(1, 10)).isEqualTo(++revision);
+  }
+}
