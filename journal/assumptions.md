@@ -94,6 +94,9 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | [One thread on crowded cores](crowded-cores.md) | no answer depends on the thread that advances a view | `RandomScheduleTest` and `RandomSharingTest` switch it at their ticks. It keeps nothing |
 | [Held results](paged-reads.md) | a query, its claims and a revision give the same rows in the same order on every node | `PagedReadTest`, which compares held pages, pages evaluated anew and a plain read. They take at most half of the memory for views, in 256 results |
 | [Long results of commits](long-results.md) | a voter never has many of them on its heap at once | the share of steps for new ones, and 8 MiB an entry for repeated ones, in `LongResultsTest`. They are refused once the table of outcomes is half full |
+| [Excluding an absent voter](absent-voters.md) | whoever is vouched for exchanges no message of Raft with the absent voter, and every voter knows the rule | `ExclusionTest` simulates the exchange, `testing/spec` has the rest, and it waits for level 12. `RaftConfig.absenceMillis` shrinks or ends it. It keeps two addresses, in memory |
+| A write-off | no process runs at that address, and the other voters have not restarted since | the operator's word, a check that no voter has just heard from it, and their nonces. `WriteOffTest`. It keeps one list, in memory |
+| A standby | the replaced voter's folder is emptied before the cluster grows | the manual and the leader's log. `changes.pml` shows that nothing else needs it |
 | `VoterFolderCheck` | a leader's summary counts only voters that run and are ready | `FormerVoterTest`. It keeps one address on disk |
 | [Idle memory for the heap](idle-memory.md) | memory that is unused now can be spared, and the graph's limit leaves room for the whole heap | `HeapTest`, with and without idle memory. It stays within the heap's limit |
 | [A rarer `alive`](socket-budget.md#a-rarer-alive) | only a client that has offered to wait gets it, and none just after a request | `IdleTimersTest`, `SessionTest` and a protocol case. It keeps 8 bytes for each connection |

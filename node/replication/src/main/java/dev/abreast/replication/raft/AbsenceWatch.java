@@ -18,17 +18,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Times the silence of the other voters, and carries the questions of this one's {@link Exclusion}.
- * Any answer ends a silence, even a refusal, so a voter that loads its graph is not absent.
+ * Every voter calls each other about once a second anyway, with or without a leader. Any answer ends a silence, even a refusal, so a voter that loads its graph is not absent.
  */
 final class AbsenceWatch {
   private static final Logger LOG = LoggerFactory.getLogger(AbsenceWatch.class);
-  private static final long ANSWER_MILLIS = 2_500;
+
+  /** Giving up on a link also cuts a checkpoint off, behind which an answer may well be slow. */
+  private static final long ANSWER_MILLIS = 10_000;
 
   /** A longer gap between two ticks is this process's own pause, and says nothing of the others. */
   private static final long LONGEST_TICK_NANOS = SECONDS.toNanos(1);
-
-  /** Voters call each other every second. One that is silent for longer is called from here too. */
-  private static final long PROBE_NANOS = MILLISECONDS.toNanos(1_500);
 
   private final Address self;
   private final long absenceNanos;
@@ -38,7 +37,6 @@ final class AbsenceWatch {
   private final Exclusion exclusion;
   private final Map<Address, Silence> silences = new ConcurrentHashMap<>();
   private final Set<Address> asked = ConcurrentHashMap.newKeySet();
-  private final Set<Address> probed = ConcurrentHashMap.newKeySet();
   private long tickedNanos = System.nanoTime();
   private @Nullable Address loggedAbsent;
 
@@ -90,14 +88,6 @@ final class AbsenceWatch {
       Silence before = silences.get(voter);
       long nanos = before == null || before.answers() != answers ? 0 : before.nanos() + passed;
       silences.put(voter, new Silence(answers, nanos));
-      if (nanos > Math.min(PROBE_NANOS, absenceNanos / 2) && probed.add(voter)) {
-        transport.call(
-            voter,
-            Transport.Channel.CONTROL,
-            RaftMessages.KEEP_ALIVE,
-            ANSWER_MILLIS,
-            _ -> transport.after(250, () -> probed.remove(voter)));
-      }
     }
   }
 

@@ -20,7 +20,7 @@ class AbsentVoterTest extends VotersTestBase {
 
   @BeforeEach
   void excludeC() throws IOException {
-    voters.absenceMillis = 1_200;
+    voters.absenceMillis = 2_000;
     voters.start(3);
     voters.awaitAll(voters.commit(3, 10));
     b = voters.followers().getFirst();
@@ -40,8 +40,6 @@ class AbsentVoterTest extends VotersTestBase {
     Random random = new Random(seed);
     for (int round = 0; round < Integer.getInteger("rounds", 6); round++) {
       Node victim = random.nextBoolean() ? voters.leader() : b;
-      Voters.submit(voters.leader().voter, voters.nextCommit(10)).join();
-      revision = voters.commit(1, 10);
       victim.crash();
       if (round % 3 == 1) {
         victim.wipe();
@@ -100,6 +98,7 @@ class AbsentVoterTest extends VotersTestBase {
   @Test
   void aPartnerThatStopsCleanlyBindsNoLonger() throws IOException {
     b.stop();
+    voters.await("A to have no leader", () -> a.voter.leader() == null);
     c.start();
     voters.await("A to hear from C", () -> a.voter.stats().excluded() == null);
 
