@@ -452,11 +452,7 @@ inline inherit(i, j) {
 #endif
 }
 
-#ifdef VOUCHES_IN_A_CHANGE
-#define VOUCHES(j) (v[j].trusts && !v[j].dueLog && !v[j].dueTerm)
-#else
 #define VOUCHES(j) (v[j].trusts && !v[j].dueLog && !v[j].dueTerm && !(v[j].log & JOINT))
-#endif
 
 /* Voter j tells voter i its term and position. */
 inline answer(i, j) {

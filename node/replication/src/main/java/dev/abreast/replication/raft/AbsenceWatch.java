@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Times the silence of the other voters, and carries the questions of this one's {@link Exclusion}.
- * Every voter calls each other about once a second anyway, with or without a leader. Any answer ends a silence, even a refusal, so a voter that loads its graph is not absent.
+ * Every voter calls each other about once a second anyway, with or without a leader. Any answer
+ * ends a silence, even a refusal, so a voter that loads its graph is not absent.
  */
 final class AbsenceWatch {
   private static final Logger LOG = LoggerFactory.getLogger(AbsenceWatch.class);

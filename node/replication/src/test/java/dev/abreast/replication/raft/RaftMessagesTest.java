@@ -2,19 +2,20 @@ package dev.abreast.replication.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import dev.abreast.replication.peer.Address;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.ZeroByteStringHelper;
+import dev.abreast.replication.peer.Address;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class RaftMessagesTest {
-  private static final List<Address> VOTERS = List.of(new Address("a", 7400), new Address("b", 7400));
+  private static final List<Address> VOTERS =
+      List.of(new Address("a", 7400), new Address("b", 7400));
 
   @Test
   void aStatusIsReadWithItsAbsenceOrAsAnEarlierReleaseEndsIt() {
@@ -29,7 +30,8 @@ class RaftMessagesTest {
     var deposit = new RaftMessages.Deposit(5, VOTERS, 7);
 
     assertThat(decodeWithout(0, deposit)).isEqualTo(deposit);
-    assertThat(decodeWithout(Long.BYTES, deposit)).isEqualTo(new RaftMessages.Deposit(5, VOTERS, 0));
+    assertThat(decodeWithout(Long.BYTES, deposit))
+        .isEqualTo(new RaftMessages.Deposit(5, VOTERS, 0));
   }
 
   @Test
@@ -62,7 +64,21 @@ class RaftMessagesTest {
   }
 
   private static VoterStatus status(Absence absence) {
-    return new VoterStatus(1, 2, new LogPosition(2, 9), VOTERS, "id", true, false, new Capabilities(11, 3, 4), 2, 2, 0, List.of(), List.of(), absence);
+    return new VoterStatus(
+        1,
+        2,
+        new LogPosition(2, 9),
+        VOTERS,
+        "id",
+        true,
+        false,
+        new Capabilities(11, 3, 4),
+        2,
+        2,
+        0,
+        List.of(),
+        List.of(),
+        absence);
   }
 
   private static Object decodeWithout(int lastBytes, Object message) {

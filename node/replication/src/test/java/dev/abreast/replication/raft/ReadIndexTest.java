@@ -31,7 +31,8 @@ class ReadIndexTest extends PlayedVotersTestBase {
     try (ExecutorService workers = DaemonThreads.onDemand("test")) {
       RaftConfig config = configOf(first.address);
       var parts =
-          new RunningRaft.Parts(config, null, null, new Exclusion(self, 1), machine, first.transport, workers, null);
+          new RunningRaft.Parts(
+              config, null, null, new Exclusion(self, 1), machine, first.transport, workers, null);
       Exchange exchange = new Exchange(parts, null, new JraftOverrides(self, null), null, null);
       for (Played follower : others) {
         follower.obeys = _ -> true;
