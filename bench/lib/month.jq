@@ -6,7 +6,8 @@ def tenth: . * 10 | round / 10;
 . as $report
 | ($report.consoles / 40000) as $scale
 | [$plan[] | . as $event
-  | [$report.stale[] | select(.second >= $event.at and .second < $event.at + $event.seconds)] as $own
+  | [(if .event == "surge" then $report.stale_from_ack else $report.stale end)[]
+    | select(.second >= $event.at and .second < $event.at + $event.seconds)] as $own
   | . + {
       budget: (if .budget then .budget * $scale else null end),
       stale: ([$own[].console_s] | add // 0),

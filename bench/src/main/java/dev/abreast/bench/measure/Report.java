@@ -48,7 +48,8 @@ public record Report(
     List<String> lostExamples,
     List<String> reconnectExamples,
     List<Second> timeline,
-    List<Stale> stale) {
+    List<Stale> stale,
+    List<Stale> staleFromAck) {
   private static final double LEAST_SHARE_OF_RATE = 0.99;
 
   /**

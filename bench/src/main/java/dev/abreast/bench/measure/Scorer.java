@@ -53,6 +53,7 @@ public final class Scorer {
   private final Series fromAckSeries;
   private final Latencies freshFromAck = new Latencies();
   private final StaleSeconds staleSeconds;
+  private final StaleSeconds staleFromAck;
   private final ChurnScore churn;
   private final Map<String, Long> movesByReason = new TreeMap<>();
   private Vitals.Reading hostVitals = new Vitals.Reading(0, 0);
@@ -74,6 +75,7 @@ public final class Scorer {
     series = new Series(window);
     fromAckSeries = new Series(window);
     staleSeconds = new StaleSeconds(window, tags.size());
+    staleFromAck = new StaleSeconds(window, tags.size());
     churn = new ChurnScore(window);
     for (Tag tag : tags) {
       Cohort cohort =
@@ -177,10 +179,13 @@ public final class Scorer {
       emptyPushes += push.first() < 0 ? 1 : 0;
     }
     long due = push.first() < 0 ? Ledger.UNKNOWN : ledger.firstDueIn(push.first(), push.revision());
-    countStaleSeconds(
-        push.console(),
-        due == Ledger.UNKNOWN ? NEVER : due + StaleSeconds.AFTER_NANOS,
-        push.nanos());
+    if (due == Ledger.UNKNOWN) {
+      countStaleSeconds(push.console(), NEVER, push.nanos());
+    } else {
+      long ack = ledger.firstAckIn(push.first(), push.revision());
+      countStaleSeconds(staleSeconds, push.console(), due + StaleSeconds.AFTER_NANOS, push.nanos());
+      countStaleSeconds(staleFromAck, push.console(), ack + StaleSeconds.AFTER_NANOS, push.nanos());
+    }
     countStaleness(seat, due == Ledger.UNKNOWN ? NEVER : due + STALE_AFTER_NANOS, push.nanos());
     if (due != Ledger.UNKNOWN) {
       countLatency(seat, due, push);
@@ -214,12 +219,16 @@ public final class Scorer {
     }
   }
 
-  /** A resume's {@code first} may lie well before the failure, so that counts from the drop. */
   private void countStaleSeconds(int console, long overdueNanos, long nanos) {
+    countStaleSeconds(staleSeconds, console, overdueNanos, nanos);
+    countStaleSeconds(staleFromAck, console, overdueNanos, nanos);
+  }
+
+  /** A resume's {@code first} may lie well before the failure, so that counts from the drop. */
+  private void countStaleSeconds(StaleSeconds sum, int console, long overdueNanos, long nanos) {
     Seat seat = seats.get(console);
     if (!seat.cohort.equals(slow)) {
-      staleSeconds.add(
-          console, seat.downSinceNanos == NEVER ? overdueNanos : seat.downSinceNanos, nanos);
+      sum.add(console, seat.downSinceNanos == NEVER ? overdueNanos : seat.downSinceNanos, nanos);
     }
   }
 
@@ -291,7 +300,8 @@ public final class Scorer {
         losses.examples(),
         moves.examples(),
         timeline(commits.series(), commits.shedSeries()),
-        staleSeconds.report());
+        staleSeconds.report(),
+        staleFromAck.report());
   }
 
   private List<Report.Second> timeline(Series commits, Series shed) {
