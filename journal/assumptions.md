@@ -88,6 +88,9 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | --- | --- | --- |
 | [Serving from level 10](serving-from-level-ten.md) | no voter is admitted without the status of those that admit it | `AdmissionTest`, for rounds, barriers and stop tokens |
 | | every client's commit passes a feed's route | `OldLevelTest` |
+| [Pacing](pacing.md) | a paused group has no open cut, and whoever comes to await a parked view unparks it | `RandomScheduleTest`, `RandomSharingTest` and the simulation force it, with small thresholds. `PacingTest` covers a member that a cut gives back. It keeps about 150 bytes for each group |
+| | a polled view is known only at its own revision | its advance counts as having lost track, so no other path can take it for current |
+| | a paused group's old rows are few | `OpenCuts` counts them, and ends the pause if they have no room, which a scene of `HeapAccountTest` checks. The old results of a parked view's parts are not counted |
 | [Flow control](flow-control.md) | a refused commit leaves no trace, and fewer commits make nodes less late | it is refused before the leader's queue. `OwnLagTest` and `FlowControlTest` cover nodes that stay late. It keeps 11 s of samples and 10,000 origins |
 | [Full disks](full-disks.md) | a refusal outside the log says nothing of an earlier attempt | it has no revision, which `FullDisksTest` checks. A commit that it wrongly takes for a delete only uses up the reserve |
 | [Evaluations in turn](evaluations-in-turn.md) | no long job waits for another while it holds a turn | each keeps one turn in four, which `SlowLaneTest` checks. `RandomScheduleTest` shrinks the slices |

@@ -22,6 +22,9 @@
  * that member's next advance. A console has a cursor and no queue, so one that stalls holds two
  * cuts for each group and nothing of the graph.
  *
+ * <p>A group that costs more than its share, or has asked for a gap, is <b>paused</b> between its
+ * cuts. A view that only such groups use is <b>parked</b> until one of them needs it.
+ *
  * <p>The package owns no socket, thread or clock. All are handed in as {@link
  * dev.abreast.live.terms.Host}, so a test can run it on one thread in any order.
  */

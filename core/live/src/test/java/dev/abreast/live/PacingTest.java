@@ -158,8 +158,13 @@ final class PacingTest {
     node.millisAReading = isSlow ? 100 : 0;
     node.commit(each(2400, i -> "{'put':['Parcel',%d],'set':{'grams':%d}}".formatted(i, 2398 - i)));
 
+    assertThat(stats().groupsPaced()).isEqualTo(isSlow ? alerts.size() : 0);
+    node.millisAReading = 0;
+    node.pass(3000);
     assertThat(alerts.getFirst().rows(1, "panel")).containsExactly(List.of(2399L));
-    assertThat(stats().advances() - advances).isEqualTo(isSlow ? alerts.size() : 1);
+    assertThat(stats().advances() - advances)
+        .as("a poll of each, and then an evaluation that follows the graph")
+        .isEqualTo(isSlow ? 2 * alerts.size() : 1);
     assertThat(stats().routing().sifts() - sifts < 2400L * alerts.size()).isEqualTo(isSlow);
   }
 

@@ -111,6 +111,7 @@ final class Floods {
 
   private void review(long key, long mask, Survey survey) {
     if (timeLimit.callsForDropping(survey.dear)) {
+      survey.dear.forEach(views::pace);
       survey.toLose.addAll(survey.dear);
     }
     survey.toLose.forEach(views::lose);

@@ -14,6 +14,9 @@ public interface Watchers {
   /** The view will not be told of all that the batch does to it. */
   void lose(int id);
 
+  /** Its groups must pay for its starting over, which {@link #lose} is about to ask for. */
+  void pace(int id);
+
   /** The view may be left to test changes that its sieves would have held back. */
   void burden(int id);
 

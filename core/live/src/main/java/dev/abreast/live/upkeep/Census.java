@@ -30,6 +30,21 @@ final class Census {
   /** What all groups would cost together, if none cost more than that. */
   double capped;
 
+  /**
+   * What they cost in fact. It is over the same recent time, so a rising load raises both alike.
+   */
+  double total;
+
+  /** The {@link Upkeep} of all groups. */
+  private long upkeep;
+
+  private long upkeepPeriod;
+
+  void addUpkeep(long work, long nowMillis) {
+    upkeep = Upkeep.at(nowMillis, upkeep, upkeepPeriod) + work;
+    upkeepPeriod = Upkeep.periodAt(nowMillis);
+  }
+
   void add(Group group) {
     group.censusPosition = groups.size();
     groups.add(group);
@@ -65,6 +80,7 @@ final class Census {
       median = costs.get(i).rate;
       below += costs.get(i).weight;
     }
+    total = (double) Upkeep.at(nowMillis, upkeep, upkeepPeriod) / Upkeep.ofUnitRate(nowMillis);
     ordinary = Math.max(LEAST_DEAR, DEAR_FACTOR * median);
     capped =
         groups.size()

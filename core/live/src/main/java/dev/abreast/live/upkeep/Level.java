@@ -119,6 +119,7 @@ final class Level {
     }
     steeredMillis = nowMillis;
     total += ((double) work / millis - total) * Math.min(1, (double) millis / PATIENCE_MILLIS);
+    census.addUpkeep(work, nowMillis);
     work = 0;
     if (nowMillis - censusMillis >= CENSUS_MILLIS) {
       censusMillis = nowMillis;
@@ -128,7 +129,9 @@ final class Level {
     isLate = takeLateness(nowMillis);
     wellMillis = isLate ? wellMillis : nowMillis;
     neededMillis = isNeeded ? nowMillis : neededMillis;
-    boolean mayHelp = total - census.capped > Math.max(census.capped, LEAST_EXCESS);
+    boolean mayHelp =
+        census.total > 2 * census.capped
+            && total - census.capped > Math.max(census.capped, LEAST_EXCESS);
     LOG.trace(
         "level {}, total {}, capped {}, ordinary {}, late {}, needed {}, may rise {}",
         (float) level,
@@ -142,14 +145,25 @@ final class Level {
       level = context.forcedLevel;
       neededMillis = nowMillis;
     } else if (isLate && mayHelp && (isLimited() || nowMillis - wellMillis >= PATIENCE_MILLIS)) {
-      double most = MOST_MEANS * total / Math.max(1, census.size());
-      level = Math.max(census.ordinary, FALL * (isLimited() ? Math.min(level, most) : most));
+      level =
+          Math.max(
+              census.ordinary, FALL * (isLimited() ? Math.min(level, firstLevel()) : firstLevel()));
       neededMillis = nowMillis;
     } else if (nowMillis - neededMillis >= LIFT_MILLIS) {
       level = 0;
     } else if (isLimited()) {
       level = Math.max(census.ordinary, mayRise ? Math.min(MOST, RISE * level) : level);
     }
+  }
+
+  /** Sets a limit at once, unless there is one. */
+  void limit(long nowMillis) {
+    level = isLimited() ? level : Math.max(census.ordinary, firstLevel());
+    neededMillis = nowMillis;
+  }
+
+  private double firstLevel() {
+    return MOST_MEANS * total / Math.max(1, census.size());
   }
 
   /** Batches show a late coordinator even if few pushes do. Only pushes show the other threads. */

@@ -186,6 +186,15 @@ final class Pacer {
     }
   }
 
+  /** Paces a view's groups now, whatever they have saved. Its next bill is still to come. */
+  void putInDebt(SharedView view) {
+    level.limit(nowMillis);
+    if (view.groups.size() <= options.mostGroups()) {
+      view.groups.forEach(group -> group.paidAt = Math.max(group.paidAt, earned));
+      bill(view, (long) LEAST_BILL * view.groups.size());
+    }
+  }
+
   private void charge(Group group, double work) {
     double price = level.perMilli() / level.perMilli(Room.weightOfGroup(group.client));
     group.paidAt =

@@ -103,6 +103,17 @@ final class Polling {
     }
   }
 
+  /**
+   * For a view that routing has no more time for. If all such views started over at once, each
+   * would watch again from its first step, and routing would be as slow as before.
+   */
+  void afterFlood(SharedView view) {
+    pacer.putInDebt(view);
+    if (mayPoll(view)) {
+      begin(view);
+    }
+  }
+
   private boolean mayPoll(SharedView view) {
     return view.state() == ViewState.FOLLOWING
         && view.isOnDemand()
@@ -129,7 +140,7 @@ final class Polling {
             && revision > view.advancedTo
             && frontier.turnMillis < view.pollsUntilMillis;
     view.pollsLeft = isPoll ? view.pollsLeft - 1 : 0;
-    view.savesRouting |= isPoll;
+    view.savesRouting |= view.isOnDemand();
     context.counters.polls.add(isPoll ? 1 : 0);
     return isPoll;
   }

@@ -57,6 +57,14 @@ final class Touches implements Watchers {
   }
 
   @Override
+  public void pace(int id) {
+    SharedView view = views.byId(id);
+    if (view != null) {
+      polling.afterFlood(view);
+    }
+  }
+
+  @Override
   public void burden(int id) {
     SharedView view = views.byId(id);
     if (view != null) {
