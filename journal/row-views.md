@@ -27,7 +27,7 @@ A plan of which most views hand over is tried by only one new view in 16.
 
 ## What it gains
 
-**The aim was 0.6 of the engine's time and 0.5 of first evaluations. These runs don't show the first, and come near the second.** Nothing here ran at full size, or with churn.
+**The aim was 0.6 of the engine's time and 0.5 of first evaluations. These runs don't show the first, and come near the second.** They were not at full size, and had no churn. [Later ones](#at-full-size) were.
 
 We replayed an eighth of each workload through the whole engine on one thread, as `scripts/cliffs` does, in batches of ten commits. Two processes of one build ran side by side, with row views on and off.
 The host was crowded: the time to apply the same commits, which row views don't touch, varied fivefold between runs and up to twofold within a pair. So only the counts are sure.
@@ -60,6 +60,37 @@ We measured neither freight nor any workload under its policies.
 
 In a profile of the control room's upkeep, row views' own advances were 37% of the engine, the sieves of units 12%, the rest of routing 15%, and the remaining operators 7%. No method had over 3% by itself.
 An earlier estimate of the floor was 7 µs a commit, for the cache misses alone, so we are still over ten times above it.
+
+## At full size
+
+The bar was 0.8 of the engine's CPU on two workloads. These runs of the rig had churn and seed 72, on `6c1a05a0`, with row views off and on in turn.
+
+| Workload | Engine's cores, off | On | p99 in ms, off | On |
+| --- | --- | --- | --- | --- |
+| control room | 7.34, 7.33, 7.27 | 6.05, 5.95, 6.04 | 1,560, 303, 629 | 73, 94, 88 |
+| freight | 3.03, 2.99, 3.11 | 3.42, 3.12, 3.20 | 16.1, 15.1, 16.7 | 18.8, 18.0, 19.1 |
+| help desk | 6.89 | 6.94 | 577 | 252 |
+
+The control room's opening took 1.33 cores without them and 0.95 with them. After they were [widened to rankings of hubs](narrowed-row-views.md), we replayed a quarter of the consoles on one thread, off and on side by side, in one pair each.
+
+| Workload | Upkeep, µs a commit | Churn, µs a commit | Opening, s | Views, MiB | Applying, which shows the noise |
+| --- | --- | --- | --- | --- | --- |
+| control room | 48.7, 36.9 | 14.1, 11.3 | 17.3, 15.2 | 462, 352 | 50.1, 49.9 |
+| help desk | 46.0, 50.8 | 25.1, 21.8 | 66.3, 40.4 | 912, 682 | 12.4, 13.2 |
+| arena | 23.5, 24.9 | 16.9, 16.9 | 29.3, 30.0 | 376, 354 | 11.3, 10.6 |
+| freight, before the widening | 21.0, 27.4 | 12.2, 12.8 | 16.0, 17.6 | 216, 210 | 10.7, 14.2 |
+
+An earlier pair each of the help desk and the arena did not run their commits at the same time. They gave 44.0 and 55.7, and 34.7 and 26.8, for upkeep, which shows how far such pairs stray.
+
+**They come to the bar on the control room alone, and we don't think that they can on another.** They also give the help desk 0.6 of its opening and three quarters of its memory.
+
+- **Freight's members are too simple to gain.** An advance of a one-hop list takes 8 to 9 µs either way, which is mostly cache misses. `totals` loses, because its one group is added up again whole: 61 steps against 7.
+  Row views also run more relays, with 2.9 edges a commit against 2.55, and the views that stay on the operators were about 7% slower beside them. The tail is 3% of the upkeep, so we did not mend it.
+- **The help desk's upkeep is half routing,** which row views make dearer.
+- **Drivers that an index finds would not help the arena.** A viewport's advance takes 11 µs on the operators, and no row view's took under 8 in these replays. All advances of boxes on the map are a quarter of the upkeep.
+- **A driver in an `OPTIONAL MATCH`** would reach only `urgent_in_yard`, whose advances are 3% of the control room's upkeep.
+
+We keep them, since the control room falls behind without them, and the help desk's opening now rests on them.
 
 ## How it is checked
 
