@@ -44,18 +44,21 @@ Three voters and a replica shared three cores of a crowded machine. The control 
 | 0.10.0 | 6,595 | 938 | 5,403 | 3,563 | 972 |
 | the first controller | 1,466 | 721 | 4,489 | 4,378 | 1,886 |
 
-Both were back to normal within 5 s. The new build took fewer commits, since long queues make large batches and refusals cost their decoding.
+Both were back to normal within 5 s. As it is now, 3,000 a second doubled for 45 s was about the rig's capacity: 50 a second were refused, with an ack p99 of 1,032 and a worst console of 893.
+The first controller took fewer commits, since long queues make large batches and refusals cost their decoding.
 
 In that rig the commits' own way is the limit. For one where the engine is, a voter and a replica served a video service's 4,000 consoles, of which nine in ten rank busy counters. Its 2,000 commits a second rose fourfold for 60 of 75 s.
-None of these builds paced groups.
+Only the last of these builds paces groups.
 
 | Build | Ordinary p99 | Ranking p99 | Worst | Taken/s | Refusal's p99 |
 | --- | ---: | ---: | ---: | ---: | ---: |
 | 0.10.0 | 1,089 | 3,736 | 10,920 | 6,800 | none |
 | the first controller | 358 | 482 | 1,506 | 2,455 | 157 |
 | with a floor that sinks slowly, a target of 300 ms and a quicker rise | 466 | 642 | 1,919 | 3,684 | 188 |
+| as it is now | 429 | 662 | 1,561 | 4,300 | 165 |
 
-Freshness costs throughput there, since an engine that is late merges more. The worst console still passed a second.
+Freshness costs throughput there, since an engine that is late merges more. The worst ranking still passed a second, and the nodes refused or ended some groups in every run.
+Each of the three had a limit from the cold warm-up already, so these runs don't show a surge's first second.
 
 ## Wrong guesses
 
@@ -64,5 +67,6 @@ Freshness costs throughput there, since an engine that is late merges more. The 
 - **That any late node should count.** By reading, one costly console could have got a loader refused that waits for each answer, and one connection's burst of statements could have filled the leader's queue.
   So a node needs 60 groups, 50 commits a second always pass, and the queue must be longer than one connection can make it, for 3 s.
 
-A cold start at 3,000 commits a second worked off its backlog in 14 s with the second controller, and in 10 s on 0.10.0, in one run each. The last of these changes came after that.
+A cold start at 3,000 commits a second is slower than before. Its backlog was gone after 14 s, with the second controller and as it is now, and after 10 and 8 s on 0.10.0.
+The first cut leaves the nodes idle for a second or two, and the refused commits come again. A higher floor of half the rate would hardly have applied, so we left it.
 With a replica that was stopped for nine tenths of the time, none of 6,297 commits was refused. An import of 40,000 rows beside 400 consoles finished, but was over before a limit could act, and left them 5 s behind.
