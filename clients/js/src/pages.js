@@ -125,7 +125,13 @@ export class Pages {
     const [wanted] = this.#layouts;
     if (!wanted) return {};
     const keysOf = (/** @type {PageLayout} */ layout) => [...layout.want.values()];
-    const refused = keysOf(wanted.layout).find((key) => refusals.has(key));
+    // A named query that costs too much is not refused, but has that error in place of its rows.
+    const costlyCheckOf = (/** @type {PageLayout} */ layout) =>
+      keysOf(layout).find(
+        (key) => results.get(key)?.error?.code === "too_expensive" && layout.without(key),
+      );
+    const refused =
+      keysOf(wanted.layout).find((key) => refusals.has(key)) ?? costlyCheckOf(wanted.layout);
     if (refused) {
       const cheaper = wanted.layout.without(refused);
       if (!cheaper) return { error: refusals.get(refused) };
@@ -133,7 +139,8 @@ export class Pages {
       return this.#resultAt(snapshot, turns + 1);
     }
     /** @param {{ layout: PageLayout }} one */
-    const isWhole = ({ layout }) => keysOf(layout).every((key) => results.has(key));
+    const isWhole = ({ layout }) =>
+      keysOf(layout).every((key) => results.has(key)) && !costlyCheckOf(layout);
     const shown = this.#layouts.find(isWhole) ?? { ...wanted, layout: wanted.layout.restarted() };
     if (!isWhole(shown) || !state) return { error, noRoom: this.#shared.noRoom };
     const place = Math.max(0, this.#layouts.indexOf(shown));

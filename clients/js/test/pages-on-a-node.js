@@ -89,9 +89,9 @@ for (const unordered of [
 }
 await assert.rejects(failure({ query: `${query} (` }, options), { code: "bad_query" });
 
-async function define(notes) {
+async function define(notes, status = 200) {
   const request = { method: "POST", body: JSON.stringify({ notes: { ...notes, console: false } }) };
-  assert.ok((await fetch(`http://${process.argv[2]}/v1/definitions`, request)).ok);
+  assert.equal((await fetch(`http://${process.argv[2]}/v1/definitions`, request)).status, status);
 }
 for (const capped of [{ query, params: { limit: 5 } }, { query: query.replace("$limit", "5") }]) {
   await define(capped);
@@ -154,12 +154,14 @@ for (const [text, isTotal] of [
   [ranked("KEY > $after", "NOT sortsAfter(KEY, $until)"), false],
   [ranked(byHand, "NOT sortsAfter(KEY, $until)"), false],
 ]) {
-  await define({ query: text });
+  // A node refuses to define a list that gives sortsAfter two different keys.
+  const hasName = !text.includes(byHand);
+  await define({ query: text }, hasName ? 200 : 400);
   const all = { query: text, params: { after: null, until: null, limit: 1000, work: 1n } };
   const expected = records((await client.query({ all })).members.all).map(({ id }) => id);
   for (const member of [
     { query: text, params: { work: 1n } },
-    { name: "notes", params: { work: 30_000n } },
+    ...(hasName ? [{ name: "notes", params: { work: 30_000n } }] : []),
   ]) {
     let people;
     const end = await new Promise((resolve) => {
