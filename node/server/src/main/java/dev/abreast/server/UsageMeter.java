@@ -22,6 +22,12 @@ final class UsageMeter {
   /** So many periods with a late moment, close together, make a node too late. */
   private static final double TOO_MANY_LATE = 8;
 
+  /** With so many connections turning slow in one period, the node's own network is to blame. */
+  private static final double SLOWED_SHARE = 0.005;
+
+  private static final int LEAST_SLOWED = 2;
+
+  private long slowedBefore;
   private int ticks;
   private boolean wasLate;
   private double lasting;
@@ -33,12 +39,18 @@ final class UsageMeter {
     return latest;
   }
 
-  /** One thread calls it, once in {@link LiveEngine#TIMER_MILLIS}. */
-  void tick(Room.Effort effort, long lagMillis) {
+  /**
+   * One thread calls it, once in {@link LiveEngine#TIMER_MILLIS}.
+   *
+   * @param slowed the running total of connections that have turned slow, of so many open ones
+   */
+  void tick(Room.Effort effort, long lagMillis, long slowed, int connections) {
     wasLate |= lagMillis >= LATE_MILLIS;
     if (++ticks < TICKS_A_PERIOD) {
       return;
     }
+    wasLate |= slowed - slowedBefore >= Math.max(LEAST_SLOWED, SLOWED_SHARE * connections);
+    slowedBefore = slowed;
     lasting += (effort.lasting() - lasting) / BUSY_PERIODS;
     lateness += (wasLate ? Usage.TOO_LATE / TOO_MANY_LATE : 0) - lateness / LATE_PERIODS;
     lateness = Math.min(100, lateness);

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class UsageMeterTest {
   private final UsageMeter meter = new UsageMeter();
+  private long slowed;
 
   @Test
   void oneSpellOfLagIsForgivenButOneEveryTwoSecondsIsNot() {
@@ -23,6 +24,18 @@ class UsageMeterTest {
   }
 
   @Test
+  void connectionsThatKeepTurningSlowCountAsLagUnlessTheyAreFew() {
+    for (int i = 0; i < 20; i++, slowed += 4) {
+      tick(5, 0, 0);
+    }
+    assertThat(meter.latest().lateness()).isZero();
+    for (int i = 0; i < 12; i++, slowed += 5) {
+      tick(5, 0, 0);
+    }
+    assertThat(meter.latest().lateness()).isGreaterThanOrEqualTo(Usage.TOO_LATE);
+  }
+
+  @Test
   void aBurstOfWorkShowsAtOnceButBarelyLasts() {
     tick(10, 1, 0);
     assertThat(meter.latest()).isEqualTo(new Usage(100, 9, 0));
@@ -30,7 +43,7 @@ class UsageMeterTest {
 
   private void tick(int times, double busy, long lagMillis) {
     for (int i = 0; i < times; i++) {
-      meter.tick(new Room.Effort(busy, false), lagMillis);
+      meter.tick(new Room.Effort(busy, false), lagMillis, slowed, 1000);
     }
   }
 }

@@ -33,6 +33,8 @@ public final class Console {
    */
   private static final long SLOW_REMINDER_GAP_MILLIS = 30;
 
+  private static final long LONG_PROMPT_MILLIS = 5000;
+
   /** What its groups and reads are charged to. Connections of one client may be given the same. */
   public volatile Account account = new Account();
 
@@ -64,12 +66,14 @@ public final class Console {
   private @Nullable NoticeQuota noticeQuota;
   private long warnedMillis = Long.MIN_VALUE;
   private long pushedMillis = Long.MIN_VALUE;
+  private long promptSinceMillis;
   private boolean unflushed;
   private boolean closed;
 
   Console(Lane lane, Outlet outlet) {
     this.lane = lane;
     this.outlet = outlet;
+    promptSinceMillis = lane.services.context.nowMillis();
   }
 
   /**
@@ -177,6 +181,12 @@ public final class Console {
 
   /** One of its groups has been told that it lags. */
   void onNotice() {
+    // One that is always slow would be so on any node, and says nothing about this one.
+    if (lane.nowMillis() - promptSinceMillis >= LONG_PROMPT_MILLIS
+        && outlet.delayMillis() > Notices.LAGGING_MILLIS / 2) {
+      lane.services.context.counters.slowedConnections.increment();
+    }
+    promptSinceMillis = lane.nowMillis();
     allClear = allClear == null ? new AllClear() : allClear;
     allClear.onNotice(lane.nowMillis());
   }

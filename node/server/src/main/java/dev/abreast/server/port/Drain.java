@@ -11,13 +11,13 @@ final class Drain {
   static final Duration STEP = Duration.ofMillis(20);
 
   /** After this long, clients are sent away at the top rate. The last is told 5 s later. */
-  static final Duration PATIENCE = Duration.ofSeconds(15);
+  static final Duration PATIENCE = Duration.ofSeconds(12);
 
   /** The top rate is 500 a second, or what tells all clients in so many steps. */
   private static final int FEWEST_STEPS = 250;
 
   private static final int LEAST_TOP_RATE = 10;
-  private static final int LEAST_WINDOW = 4;
+  private static final int LEAST_WINDOW = 2;
   private static final int CLIENTS_A_PLACE = 100;
   private static final Duration QUICK = Duration.ofMillis(500);
   private static final Duration SLOW = Duration.ofSeconds(1);
@@ -50,11 +50,11 @@ final class Drain {
     return mayBegin;
   }
 
-  /** A client has left, so long after it was told. */
+  /** A client has left, so long after it was told. Zero is for one that needs nothing of others. */
   synchronized void onLeft(Duration took) {
     if (took.compareTo(SLOW) > 0) {
       window = Math.max(leastWindow, window - 1);
-    } else if (took.compareTo(QUICK) < 0 && underWay > window / 2) {
+    } else if (took.isPositive() && took.compareTo(QUICK) < 0 && underWay > window / 2) {
       window++;
     }
     underWay--;

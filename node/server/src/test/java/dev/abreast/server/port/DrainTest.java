@@ -17,9 +17,9 @@ class DrainTest {
 
   @Test
   void slowOnesGetNoMoreThanTheyTake() {
-    Result result = drain(10_000, 800);
+    Result result = drain(10_000, 900);
     assertThat(result.slowest).isLessThan(Duration.ofMillis(1500));
-    assertThat(result.all).isLessThan(Duration.ofSeconds(13));
+    assertThat(result.all).isLessThan(Duration.ofSeconds(12));
   }
 
   @Test
