@@ -102,6 +102,8 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | A standby | the replaced voter's folder is emptied before the cluster grows | the manual and the leader's log. `changes.pml` shows that nothing else needs it |
 | `VoterFolderCheck` | a leader's summary counts only voters that run and are ready | `FormerVoterTest`. It keeps one address on disk |
 | [Idle memory for the heap](idle-memory.md) | memory that is unused now can be spared, and the graph's limit leaves room for the whole heap | `HeapTest`, with and without idle memory. It stays within the heap's limit |
+| [Rebalancing](rebalancing.md) | all nodes work out the same flows, and a client that can't move loses nothing | `RebalancingTest` and `ZonesTest`. A third of the simulation's random clusters move consoles all the time. It keeps about 60 bytes for each connection |
+| [A definition's error](member-errors.md) | no cut goes out by a member's old meaning or old error | each is checked before it is sent, which `NamesTest` tries. The names in use take 4 bytes each in a summary, and only defined ones count |
 | [A rarer `alive`](socket-budget.md#a-rarer-alive) | only a client that has offered to wait gets it, and none just after a request | `IdleTimersTest`, `SessionTest` and a protocol case. It keeps 8 bytes for each connection |
 
 ## Opening groups

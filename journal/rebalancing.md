@@ -1,0 +1,40 @@
+# Placing consoles by spare CPU, and moving them
+
+In 0.10.0 a console that was served never moved. After a rolling restart five nodes held 496, 40, 0, 791 and 673, and a new replica got none. Placement went by cores,
+so among [a hundred one-core machines](many-small-nodes.md) the slowest set the p99. A follower whose flushes took 850 ms kept its consoles stale again and again, since groups turn stale at 1 s and clients look elsewhere at 1.5.
+
+## Who decides
+
+| Option | Verdict |
+| --- | --- |
+| each client counts its stale spells, and compares nodes | Not built. It would be written in three languages, and clients that decide alone move as a herd. |
+| the leader assigns moves | Not built. It needs a new message and state on the leader, whose work would grow with the nodes. |
+| a node above its share gives to the emptiest | Not built. A thousand nodes would all pick one target. And one new node among a thousand leaves each of the others only 0.1% above its share. |
+| **every node works out the same flows from the leader's summary, and carries out its own** | Chosen. It adds four bytes to each offer. Clients of 0.10.0 already follow `hints` with `move`. |
+
+A node's weight is its spare cores over about 10 s, without first evaluations and compiling. Below 30% busy all count as idle, so noise moves nobody.
+Consoles flow from each node with a surplus to each with a lack, in proportion to both, if either is a fifth off its share. So all flows to one node add up to an eighth of its lack in a second.
+They are also capped by its idle time just now, which does include first evaluations. That is what slows the moves of costly groups.
+
+The leader's busy time counts 1.5 times. We first meant to halve its weight, but an idle leader gains nothing by that. With a tenth of the cores or less it takes no consoles.
+
+`RebalancingTest` models a hundred one-core nodes whose speeds differ twofold, with 1,000 consoles each, noisy readings and summaries that are 2 s old. The slowest start with no time left.
+After two minutes all are under 88% busy, and under 1% of the consoles move in the next two. **That is a model. The thresholds are judgements, and were not raced against others.**
+
+## Nodes that keep making consoles stale
+
+A node counts the half seconds in which it lagged by 900 ms, or in which one connection in 200 newly turned slow. The count fades over 30 s. Its share starts to fall at four more than the median node's, and is none at eight.
+Going by the median keeps an election or a slow leader from moving anyone. A connection that is always slow doesn't count, or it would drive the consoles off each node that it came to.
+An empty node can't tell whether its network has healed, so consoles return after about half a minute, and may leave again.
+
+With the follower's flushes at 850 ms, all 21 of its consoles had left within 15 s, and none was stale in the next 30. The rule on slow connections has only a unit test.
+
+## A stopping node
+
+It sent 500 consoles a second, or all within 5 s, whatever the others could take. It now keeps a window of handovers under way, which grows while they take under 0.5 s and shrinks while they take over 1 s.
+After 12 s it goes on at the old rate, so that it stops within the usual grace period of 30 s.
+
+## What we got wrong
+
+- The first version moved consoles between nodes that were all overloaded. A console that has moved is the newest on its node, and so the first to be shed. `CrowdsTest` caught it. No console now moves to a node that is 90% busy, and the newest move first.
+- A move still ends with a short gap, since the client hangs up and resumes on a new connection.
