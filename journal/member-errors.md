@@ -15,6 +15,8 @@ The check that keeps old rows from passing a definition's revision does the same
 A client asks for this in its URL. Giving it to all would have been safe, since every client knows a member's error. But a program that waits for `forbidden` to end its group would then wait for ever.
 New groups and modifies get it too: at 400 new consoles a second, two seconds would otherwise leave 800 dead. So a misspelt name is now a member's error as well. A read is still refused whole.
 
+With 600 consoles on five nodes, a name was removed by force and restored 2 s later. No console was seen stale, and all were live afterwards.
+
 ## Names in use
 
 `define` refuses to remove a query that a group uses. Asking every node would take a thousand requests and fail for one that is down. So each node's report carries a hash of four bytes for each defined name that it serves,

@@ -34,7 +34,20 @@ With the follower's flushes at 850 ms, all 21 of its consoles had left within 15
 It sent 500 consoles a second, or all within 5 s, whatever the others could take. It now keeps a window of handovers under way, which grows while they take under 0.5 s and shrinks while they take over 1 s.
 After 12 s it goes on at the old rate, so that it stops within the usual grace period of 30 s.
 
+We timed this where the only other node needs 9 s of one core for the groups. With a first window of four, the worst console was stale for 8.8 s, and with two for 1.5. Both are single runs on a crowded machine, and the aim is 1 s.
+
+## One run
+
+Three voters, two replicas and 600 JavaScript consoles shared four cores of a crowded machine, under 100 commits a second. No state was wrong. We did not run 0.10.0 beside it.
+
+| Event | Consoles on each node afterwards | Moves | Stale console-seconds | Worst console, s |
+| --- | --- | ---: | ---: | ---: |
+| a rolling restart | 130, 117, 0, 180, 173 | 990 | 260 | 1.2 |
+| 20 s later | 101, 139, 126, 106, 128 | | | |
+| the next 25 s | the same | 0 | 0 | 0 |
+| two replicas are added, and 30 s pass | 86, 92, 96, 90, 91, 72, 73 | 145 | 9 | 0.2 |
+
 ## What we got wrong
 
 - The first version moved consoles between nodes that were all overloaded. A console that has moved is the newest on its node, and so the first to be shed. `CrowdsTest` caught it. No console now moves to a node that is 90% busy, and the newest move first.
-- A move still ends with a short gap, since the client hangs up and resumes on a new connection.
+- A move still ends with a gap of about 60 ms, since the client hangs up and resumes on a new connection.

@@ -81,7 +81,11 @@ public final class ReplicationBridge implements Replication.Listener {
     LiveEngine running = Objects.requireNonNull(engine);
     running.onTimer(effort);
     hasServed |= isReady && !traffic.isWarmingUp();
-    usage.tick(effort, hasServed ? running.lagMillis() : 0, running.context.counters.slowedConnections.sum(), traffic.consoles());
+    usage.tick(
+        effort,
+        hasServed ? running.lagMillis() : 0,
+        running.context.counters.slowedConnections.sum(),
+        traffic.consoles());
     if (++ticks % TICKS_A_COUNT == 0) {
       // Only defined names count, which bounds what the nodes tell each other.
       Definitions defined = running.context.graph.definitions();

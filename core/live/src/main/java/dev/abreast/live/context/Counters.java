@@ -20,6 +20,7 @@ public final class Counters {
   public final AtomicInteger viewsAway = new AtomicInteger();
   public final AtomicInteger reads = new AtomicInteger();
   public final LongAdder watches = new LongAdder();
+
   /** Times that a connection which had long been prompt made its groups lag. */
   public final LongAdder slowedConnections = new LongAdder();
 
