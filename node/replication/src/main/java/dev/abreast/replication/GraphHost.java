@@ -141,6 +141,11 @@ final class GraphHost implements FeedHost {
   }
 
   @Override
+  public double coresInUse() {
+    return listener.coresInUse();
+  }
+
+  @Override
   public long epoch() {
     return folder.epoch();
   }

@@ -10,6 +10,7 @@ import dev.abreast.replication.raft.CommitRoom;
 import dev.abreast.replication.raft.Proposal;
 import dev.abreast.replication.raft.RaftNode;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +22,7 @@ final class Batcher {
   /** An entry is published whole, so a long one would hold up the revisions at its start. */
   private static final int FULL_ENTRY_BYTES = 256 << 10;
 
-  /**
-   * Under load, entries that aren't full are at least this far apart. Each costs every voter a
-   * flush and several threads' wake-ups, and every node a round of its views, however few commits
-   * it holds.
-   */
-  private static final long GAP_NANOS = MILLISECONDS.toNanos(1);
+  private static final long GAP_NANOS = EntryGap.LEAST_NANOS;
 
   /**
    * Where a majority is far away, a commit would wait up to a round trip for a place in flight. So
@@ -43,10 +39,11 @@ final class Batcher {
   private final int maxDistantEntries;
   private final CommitRoom room;
   private final Sequencer sequencer;
+  private final DoubleSupplier coresInUse;
+  private final EntryGap gap = new EntryGap(System.nanoTime());
   private int entriesInFlight;
   private long bytesInFlight;
   private long unappliedBytes;
-  private long lastEntryNanos = System.nanoTime();
   private boolean lastEntryHadOne = true;
   private boolean timerSet;
 
@@ -93,7 +90,9 @@ final class Batcher {
       StampRules rules,
       Sequencer sequencer,
       int maxEntriesInFlight,
-      CommitRoom room) {
+      CommitRoom room,
+      DoubleSupplier coresInUse) {
+    this.coresInUse = coresInUse;
     this.raft = raft;
     this.rules = rules;
     this.sequencer = sequencer;
@@ -149,7 +148,8 @@ final class Batcher {
   private boolean isDue(Sequencer.Backlog backlog) {
     boolean distant = entriesInFlight >= maxEntriesInFlight;
     long gapNanos = distant ? DISTANT_TRIP_NANOS / maxDistantEntries : GAP_NANOS;
-    long waitNanos = lastEntryNanos + gapNanos - System.nanoTime();
+    long waitNanos =
+        gap.waitNanos(backlog.bytes(), gapNanos, coresInUse.getAsDouble(), System.nanoTime());
     boolean quiet = entriesInFlight == 0 && lastEntryHadOne && backlog.isLone();
     if (rules.isUndecided()) {
       waitNanos = GAP_NANOS;
@@ -183,7 +183,7 @@ final class Batcher {
     if (planned == null) {
       return null;
     }
-    lastEntryNanos = System.nanoTime();
+    gap.onEntry(System.nanoTime());
     lastEntryHadOne = planned.isOfOneSubmission();
     if (!lastEntryHadOne) {
       // More will come. This is mostly the timer's own thread, which another would have to wake.
