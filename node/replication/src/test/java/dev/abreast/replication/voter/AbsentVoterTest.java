@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.replication.voter.Voters.Node;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -73,9 +75,11 @@ class AbsentVoterTest extends VotersTestBase {
   /** For all that A knows, B runs, and would vouch for it after a crash. */
   @Test
   void aVoterThatReturnsIsTakenBackOnlyByBoth() throws IOException {
+    letAHoldTheTokenOfC();
     b.crash();
     c.start();
 
+    voters.await("C to be admitted", () -> c.voter.waitingFor() == null);
     a.awaitWaitingFor("write-off " + b.address);
     voters.assertNobodyLeads();
 
@@ -97,12 +101,12 @@ class AbsentVoterTest extends VotersTestBase {
 
   @Test
   void aPartnerThatStopsCleanlyBindsNoLonger() throws IOException {
+    letAHoldTheTokenOfC();
     b.stop();
-    voters.await("A to have no leader", () -> a.voter.leader() == null);
-    c.start();
-    voters.await("A to hear from C", () -> a.voter.stats().excluded() == null);
 
-    assertThat(String.valueOf(a.voter.waitingFor())).doesNotContain("write-off");
+    c.start();
+
+    assertNextCommitFollows();
   }
 
   @Test
@@ -139,6 +143,16 @@ class AbsentVoterTest extends VotersTestBase {
     }
 
     assertThat(voters.leader().voter.voters()).hasSize(5);
+  }
+
+  /** Swaps the names if need be, so that A alone can admit C. */
+  private void letAHoldTheTokenOfC() throws IOException {
+    String token = Files.readString(c.path.resolve("raft/stopped"), StandardCharsets.ISO_8859_1);
+    if (token.contains(b.address.toString())) {
+      Node holder = b;
+      b = a;
+      a = holder;
+    }
   }
 
   private void awaitExclusion() {
