@@ -76,3 +76,6 @@ Its first run reported pushes out of order. The cause was in the recorder, which
 
 `restart-beside-dead` required a voter on an old disk to wait. It may now rightly rejoin, so the fault accepts that only if the partner says that it has excluded the dead voter.
 `RestartTest` still checks the spent token with exclusion off.
+
+With the recorder mended, the same seed broke no promise in seven minutes at three voters, and nor did four minutes at five. `ExclusionTest` passed 40,000 seeds, and fails at its second if a promise is not inherited.
+Our first test of a returning voter passed with the blocking taken out, because that voter was never admitted. It now is, by its stop token, and the test fails as it should.
