@@ -1,10 +1,10 @@
 package dev.abreast.live.upkeep;
 
 import dev.abreast.live.budget.Room;
+import dev.abreast.model.WeylSequence;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.SplittableRandom;
 
 /**
  * Estimates what the node's groups cost, from a sample of them. Costs are in units of work for each
@@ -22,7 +22,7 @@ final class Census {
   private record Cost(double rate, double weight) {}
 
   private final List<Group> groups = new ArrayList<>();
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final WeylSequence spread = new WeylSequence();
 
   /** The most that an ordinary group costs. */
   double ordinary = LEAST_DEAR;
@@ -68,7 +68,7 @@ final class Census {
     List<Cost> costs = new ArrayList<>(count);
     double weights = 0;
     for (int i = 0; i < count; i++) {
-      Group group = groups.get(count < SAMPLE ? i : random.nextInt(groups.size()));
+      Group group = groups.get(count < SAMPLE ? i : spread.nextInt(groups.size()));
       double rate = (double) group.upkeepAt(nowMillis) / Upkeep.ofUnitRate(nowMillis);
       costs.add(new Cost(rate, Room.weightOfGroup(group.client)));
       weights += costs.getLast().weight;

@@ -4,12 +4,12 @@ import dev.abreast.live.budget.Room;
 import dev.abreast.live.context.Context;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.terms.FairShare;
+import dev.abreast.model.WeylSequence;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -65,7 +65,7 @@ final class Pacer {
   private final FairShare options;
   private final Frontier frontier;
   private final Level level;
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final WeylSequence spread = new WeylSequence();
 
   /** A paused group is in one of these three. This one goes by the monotonic clock. */
   private final TreeSet<Group> inGap = new TreeSet<>(BY_END_OF_PAUSE);
@@ -258,7 +258,7 @@ final class Pacer {
     }
     double debt = Math.max(0, group.paidAt - earned);
     group.isPaused = true;
-    group.pausedUntil = group.paidAt - debt * JITTER * random.nextDouble();
+    group.pausedUntil = group.paidAt - debt * JITTER * spread.nextDouble();
     group.noteCostliest(nowMillis);
     inDebt.add(group);
   }
