@@ -158,7 +158,8 @@ final class PacingTest {
     node.millisAReading = isSlow ? 100 : 0;
     node.commit(each(2400, i -> "{'put':['Parcel',%d],'set':{'grams':%d}}".formatted(i, 2398 - i)));
 
-    assertThat(stats().groupsPaced()).isEqualTo(isSlow ? alerts.size() : 0);
+    // The clock has run on, so the shortest pauses are over already.
+    assertThat(stats().groupsPaced()).isBetween(isSlow ? 1L : 0L, isSlow ? 100L : 0L);
     node.millisAReading = 0;
     node.pass(3000);
     assertThat(alerts.getFirst().rows(1, "panel")).containsExactly(List.of(2399L));

@@ -1,7 +1,7 @@
 package dev.abreast.live.upkeep;
 
 import dev.abreast.live.budget.Room;
-import dev.abreast.model.WeylSequence;
+import dev.abreast.view.watch.HashSequence;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +22,7 @@ final class Census {
   private record Cost(double rate, double weight) {}
 
   private final List<Group> groups = new ArrayList<>();
-  private final WeylSequence spread = new WeylSequence();
+  private final HashSequence draws = new HashSequence();
 
   /** The most that an ordinary group costs. */
   double ordinary = LEAST_DEAR;
@@ -68,7 +68,7 @@ final class Census {
     List<Cost> costs = new ArrayList<>(count);
     double weights = 0;
     for (int i = 0; i < count; i++) {
-      Group group = groups.get(count < SAMPLE ? i : spread.nextInt(groups.size()));
+      Group group = groups.get(count < SAMPLE ? i : draws.nextInt(groups.size()));
       double rate = (double) group.upkeepAt(nowMillis) / Upkeep.ofUnitRate(nowMillis);
       costs.add(new Cost(rate, Room.weightOfGroup(group.client)));
       weights += costs.getLast().weight;

@@ -4,7 +4,7 @@ import dev.abreast.live.budget.Room;
 import dev.abreast.live.context.Context;
 import dev.abreast.live.route.Frontier;
 import dev.abreast.live.terms.FairShare;
-import dev.abreast.model.WeylSequence;
+import dev.abreast.view.watch.HashSequence;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -65,7 +65,7 @@ final class Pacer {
   private final FairShare options;
   private final Frontier frontier;
   private final Level level;
-  private final WeylSequence spread = new WeylSequence();
+  private final HashSequence draws = new HashSequence();
 
   /** A paused group is in one of these three. This one goes by the monotonic clock. */
   private final TreeSet<Group> inGap = new TreeSet<>(BY_END_OF_PAUSE);
@@ -258,7 +258,7 @@ final class Pacer {
     }
     double debt = Math.max(0, group.paidAt - earned);
     group.isPaused = true;
-    group.pausedUntil = group.paidAt - debt * JITTER * spread.nextDouble();
+    group.pausedUntil = group.paidAt - debt * JITTER * draws.nextDouble();
     group.noteCostliest(nowMillis);
     inDebt.add(group);
   }
