@@ -153,8 +153,8 @@ class LimitsTest extends InShell {
   void statementsAndGuards() throws Exception {
     limit(
         "what is returned",
-        15_900,
-        16_001,
+        2 * MIB - 100,
+        2 * MIB + 1,
         TOO_LARGE,
         n -> statement("RETURN $p", "'p':" + text(n)));
     limit(
