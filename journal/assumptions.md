@@ -100,7 +100,6 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | [Excluding an absent voter](absent-voters.md) | whoever is vouched for exchanges no message of Raft with the absent voter, and every voter knows the rule | `ExclusionTest` simulates the exchange, `testing/spec` has the rest, and it waits for level 12. `RaftConfig.absenceMillis` shrinks or ends it. It keeps two addresses, in memory |
 | A write-off | no process runs at that address, and the other voters have not restarted since | the operator's word, a check that no voter has just heard from it, and their nonces. `WriteOffTest`. It keeps one list, in memory |
 | A standby | the replaced voter's folder is emptied before the cluster grows | the manual and the leader's log. `changes.pml` shows that nothing else needs it |
-| [Longer gaps on crowded cores](longer-gaps.md) | no outcome depends on where an entry ends, and writers that await answers fall silent | `EntryGapTest`. The feed's simulation has nodes from idle to full. An entry still leaves at 256 KiB |
 | `VoterFolderCheck` | a leader's summary counts only voters that run and are ready | `FormerVoterTest`. It keeps one address on disk |
 | [Idle memory for the heap](idle-memory.md) | memory that is unused now can be spared, and the graph's limit leaves room for the whole heap | `HeapTest`, with and without idle memory. It stays within the heap's limit |
 | [Rebalancing](rebalancing.md) | all nodes work out the same flows, and a client that can't move loses nothing | `RebalancingTest` and `ZonesTest`. A third of the simulation's random clusters move consoles all the time. It keeps about 60 bytes for each connection |

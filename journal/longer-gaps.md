@@ -45,3 +45,8 @@ Sixteen commits were in flight at a time, on payments, with the same switching. 
   Those cores were full, and a commit took 15 ms or more. Entries then wait for a place in flight, which already spaces them about as far.
 - Our first rule ended the wait after a pause of 1 ms. One voter and two replicas then took 2.4 cores against 2.5, twice. Crowded cores make such pauses in any stream.
 - A one-core replica that asked for its blocks 25 ms apart, in place of 10, used the same CPU for applying and views. Its fixed costs were already small.
+
+## Taken out again
+
+On the rig, the one steady control-room run of each build had equal cores, 18.9 with the longer gaps against 19.0. The p50 of a push was 19.8 ms against 12.7, and that of an acknowledgement 12.7 against 7.6.
+The builds differed in more than this, so that is no proof. But the change showed no gain where it was meant to, so it is only in the history, at `9d8d0349`.

@@ -141,11 +141,6 @@ final class GraphHost implements FeedHost {
   }
 
   @Override
-  public double coresInUse() {
-    return listener.coresInUse();
-  }
-
-  @Override
   public long epoch() {
     return folder.epoch();
   }

@@ -30,7 +30,6 @@ final class EffortMeter {
   private final LongSupplier startingNanos;
   private Reading last;
   private volatile Room.Effort latest = Room.Effort.UNKNOWN;
-  private double coresInUse;
 
   /** Takes the running total of the CPU time of first evaluations. */
   EffortMeter(LongSupplier startingNanos) {
@@ -43,24 +42,11 @@ final class EffortMeter {
     return latest;
   }
 
-  /**
-   * Returns the share of the node's cores that it and other programs have used in the last second
-   * or so. One thread calls it.
-   */
-  double measure() {
+  /** One thread calls it. */
+  void measure() {
     Reading now = read();
-    int cores = Runtime.getRuntime().availableProcessors();
-    latest = between(last, now, cores);
-    // Batches follow this share and change it, so one period alone would make both swing.
-    coresInUse = (coresInUse + inUse(last, now, cores)) / 2;
+    latest = between(last, now, Runtime.getRuntime().availableProcessors());
     last = now;
-    return coresInUse;
-  }
-
-  static double inUse(Reading from, Reading to, int cores) {
-    long whole = Math.max(1, to.elapsed - from.elapsed) * cores;
-    long used = Math.max(to.own - from.own, whole - (to.idle - from.idle));
-    return Math.min(1, (double) used / whole);
   }
 
   /**
@@ -76,7 +62,7 @@ final class EffortMeter {
     // The compiler's time includes its waits for a core.
     double passing = to.starting - from.starting + compiling / 2.0;
     double lasting = Math.max(LEAST_LASTING_SHARE, 1 - passing / Math.max(1, to.own - from.own));
-    boolean isCrowded = inUse(from, to, cores) > Room.Effort.CROWDED;
+    boolean isCrowded = Math.max(own, taken) > Room.Effort.CROWDED;
     return new Room.Effort(busy, busy * lasting, compiling > COLD_SHARE * elapsed, isCrowded);
   }
 

@@ -42,7 +42,6 @@ public final class ReplicationBridge implements Replication.Listener {
   private @Nullable UpgradeFile upgrade;
   private volatile @Nullable LiveEngine engine;
   private volatile @Nullable Lane guardLane;
-  private volatile double coresInUse;
 
   public ReplicationBridge(LiveOptions limits, PortCounters traffic) {
     this(limits, traffic, Runtime.getRuntime().availableProcessors());
@@ -144,15 +143,6 @@ public final class ReplicationBridge implements Replication.Listener {
   public long groupLagMillis() {
     LiveEngine running = engine;
     return running == null ? 0 : running.groupLagMillis();
-  }
-
-  void setCoresInUse(double share) {
-    coresInUse = share;
-  }
-
-  @Override
-  public double coresInUse() {
-    return coresInUse;
   }
 
   private record Link(Replication replication) implements ClusterLink {

@@ -42,11 +42,6 @@ public interface FeedHost {
     return 0;
   }
 
-  /** The share of the node's cores that it and other programs have lately used, from 0 to 1. */
-  default double coresInUse() {
-    return 0;
-  }
-
   /**
    * Rises each time the cluster grows from one voter or shrinks to one: it is odd with one voter,
    * even with several, and 0 until the node has heard. A voter that was put back to when it was

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +35,7 @@ final class Forwarder {
   /** A flight stays whole in one log entry, and consoles see nothing of an entry until its end. */
   private static final long FLIGHT_BYTES = 128 << 10;
 
-  /** It stays under the pause after which the leader takes a stream of commits to have ended. */
-  private static final BatchGap FLIGHT_GAP =
-      new BatchGap(250 * Timing.MICROSECOND, 1_250 * Timing.MICROSECOND);
-
+  private static final long FLIGHT_GAP = 250 * Timing.MICROSECOND;
   private static final long QUEUE_TIMEOUT = 2_500 * Timing.MILLISECOND;
   static final long FLIGHT_TIMEOUT = 10_000 * Timing.MILLISECOND;
 
@@ -90,7 +86,6 @@ final class Forwarder {
 
   private final Environment environment;
   private final long maxPendingBytes;
-  private final DoubleSupplier coresInUse;
   private final RateLimitedAction pacer;
   private final LongPause pause;
   private final ArrayDeque<Batch> queue = new ArrayDeque<>();
@@ -110,8 +105,7 @@ final class Forwarder {
   private long refused;
   private long unknown;
 
-  Forwarder(Environment environment, long maxPendingBytes, DoubleSupplier coresInUse) {
-    this.coresInUse = coresInUse;
+  Forwarder(Environment environment, long maxPendingBytes) {
     pause = new LongPause(environment);
     this.maxPendingBytes = maxPendingBytes;
     this.environment = environment;
@@ -180,7 +174,7 @@ final class Forwarder {
     pendingSmallBytes += isLarge ? 0 : bytes;
     queue.add(new Batch(commits, bytes, isLarge, environment.nanoTime(), answer));
     // Raft batches by itself, and a call to it costs no packet.
-    pacer.request(upstream instanceof Parent ? FLIGHT_GAP.nanos(coresInUse.getAsDouble()) : 0);
+    pacer.request(upstream instanceof Parent ? FLIGHT_GAP : 0);
   }
 
   /** Sets where commits go next; with null, they wait. */

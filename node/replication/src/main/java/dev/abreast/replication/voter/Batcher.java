@@ -10,7 +10,6 @@ import dev.abreast.replication.raft.CommitRoom;
 import dev.abreast.replication.raft.Proposal;
 import dev.abreast.replication.raft.RaftNode;
 import java.util.List;
-import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,12 @@ final class Batcher {
   /** An entry is published whole, so a long one would hold up the revisions at its start. */
   private static final int FULL_ENTRY_BYTES = 256 << 10;
 
-  private static final long GAP_NANOS = EntryGap.LEAST_NANOS;
+  /**
+   * Under load, entries that aren't full are at least this far apart. Each costs every voter a
+   * flush and several threads' wake-ups, and every node a round of its views, however few commits
+   * it holds.
+   */
+  private static final long GAP_NANOS = MILLISECONDS.toNanos(1);
 
   /**
    * Where a majority is far away, a commit would wait up to a round trip for a place in flight. So
@@ -39,11 +43,10 @@ final class Batcher {
   private final int maxDistantEntries;
   private final CommitRoom room;
   private final Sequencer sequencer;
-  private final DoubleSupplier coresInUse;
-  private final EntryGap gap = new EntryGap(System.nanoTime());
   private int entriesInFlight;
   private long bytesInFlight;
   private long unappliedBytes;
+  private long lastEntryNanos = System.nanoTime();
   private boolean lastEntryHadOne = true;
   private boolean timerSet;
 
@@ -90,9 +93,7 @@ final class Batcher {
       StampRules rules,
       Sequencer sequencer,
       int maxEntriesInFlight,
-      CommitRoom room,
-      DoubleSupplier coresInUse) {
-    this.coresInUse = coresInUse;
+      CommitRoom room) {
     this.raft = raft;
     this.rules = rules;
     this.sequencer = sequencer;
@@ -148,8 +149,7 @@ final class Batcher {
   private boolean isDue(Sequencer.Backlog backlog) {
     boolean distant = entriesInFlight >= maxEntriesInFlight;
     long gapNanos = distant ? DISTANT_TRIP_NANOS / maxDistantEntries : GAP_NANOS;
-    long waitNanos =
-        gap.waitNanos(backlog.bytes(), gapNanos, coresInUse.getAsDouble(), System.nanoTime());
+    long waitNanos = lastEntryNanos + gapNanos - System.nanoTime();
     boolean quiet = entriesInFlight == 0 && lastEntryHadOne && backlog.isLone();
     if (rules.isUndecided()) {
       waitNanos = GAP_NANOS;
@@ -183,7 +183,7 @@ final class Batcher {
     if (planned == null) {
       return null;
     }
-    gap.onEntry(System.nanoTime());
+    lastEntryNanos = System.nanoTime();
     lastEntryHadOne = planned.isOfOneSubmission();
     if (!lastEntryHadOne) {
       // More will come. This is mostly the timer's own thread, which another would have to wake.
