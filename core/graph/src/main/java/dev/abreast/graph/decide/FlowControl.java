@@ -20,6 +20,9 @@ final class FlowControl {
   /** A wait in the leader's queue gains nothing, where a late node's batches get cheaper. */
   private static final double WEIGHT_OF_WAIT = 1.5;
 
+  /** At the usual rate, a shorter lag does less harm than refusals and their retries would. */
+  private static final long STALE_MILLIS = 1000;
+
   /** A lag past this cuts the limit no faster, since the backlog must get time to drain. */
   private static final long MOST_LAG_MILLIS = 1500;
 
@@ -191,9 +194,10 @@ final class FlowControl {
   private boolean areCommitsToBlame(Sample now) {
     double usual = usualCeiling();
     boolean isSurge = offeredRate(500, 0) > usual && offeredRate(1600, 600) > usual;
-    return (isSurge && now.hasLateNode)
-        || now.millis - mostWereWellMillis > STUCK_MILLIS
-        || now.millis - queueWasShortMillis > STANDING_MILLIS;
+    boolean isStuck =
+        now.millis - mostWereWellMillis > STUCK_MILLIS
+            || now.millis - queueWasShortMillis > STANDING_MILLIS;
+    return (isSurge && now.hasLateNode) || (isStuck && now.lagMillis >= STALE_MILLIS);
   }
 
   /** The nodes refuse or end newcomers themselves, which must come before refusing commits. */

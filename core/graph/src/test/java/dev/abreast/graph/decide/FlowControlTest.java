@@ -132,6 +132,14 @@ class FlowControlTest {
   }
 
   @Test
+  void aMildLagOrQueueRefusesNothingAtTheUsualRate() {
+    run(20, USUAL);
+    lagOfAll = 700;
+    waitMillis = 400;
+    assertThat(run(60, USUAL).refused).isZero();
+  }
+
+  @Test
   void oneSlowNodeCannotStopASurge() {
     capacity = 100_000;
     run(20, 0);
@@ -152,7 +160,7 @@ class FlowControlTest {
   @Test
   void theLeadersOwnQueueSetsALimitOnlyOnceItHasStood() {
     run(20, 0);
-    waitMillis = 600;
+    waitMillis = 700;
     assertThat(run(2.5, USUAL).refused).isZero();
     assertThat(run(2, USUAL).refused).isPositive();
   }
