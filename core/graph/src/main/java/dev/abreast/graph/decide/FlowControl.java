@@ -66,6 +66,15 @@ final class FlowControl {
   /** A new leader watches for this long, since it knows no usual rate. */
   private static final long LEARNING_MILLIS = 5000;
 
+  /**
+   * Traffic that begins after so long with no commit has no usual rate either, and meets cold code,
+   * whose lag passes sooner with no limit. It is watched until the samples are all of it, unless
+   * most nodes stay late with the worst past {@link #SEVERE_MILLIS}.
+   */
+  private static final long IDLE_MILLIS = 3000;
+
+  private static final long SEVERE_MILLIS = 3000;
+
   /** After so long with no tick, this voter has not led in between. */
   private static final long BREAK_MILLIS = 3000;
 
@@ -88,6 +97,8 @@ final class FlowControl {
 
   private long usualGroups;
   private long startedMillis;
+  private long wasIdleMillis;
+  private long wasMildMillis;
   private long mostWereWellMillis;
   private long queueWasShortMillis;
   private long neededMillis;
@@ -122,7 +133,15 @@ final class FlowControl {
     boolean isLate = isWidespread || now.hasLateNode;
     mostWereWellMillis = consoles.isWidespread() ? mostWereWellMillis : nowMillis;
     queueWasShortMillis = waitMillis > ConsoleLag.LATE_MILLIS ? queueWasShortMillis : nowMillis;
-    boolean isLearning = nowMillis - startedMillis < LEARNING_MILLIS;
+    wasIdleMillis = admittedRate(IDLE_MILLIS, 0) > 0 ? wasIdleMillis : nowMillis;
+    wasMildMillis =
+        consoles.isWidespread() && consoles.worstMillis() >= SEVERE_MILLIS
+            ? wasMildMillis
+            : nowMillis;
+    boolean isLearning =
+        nowMillis - startedMillis < LEARNING_MILLIS
+            || (nowMillis - wasIdleMillis < KEPT_MILLIS
+                && nowMillis - wasMildMillis < STUCK_MILLIS);
     if (limit != NO_LIMIT) {
       steer(last, now, isWidespread);
     } else if (isLearning || !isLate) {
@@ -150,6 +169,7 @@ final class FlowControl {
     limit = NO_LIMIT;
     usualRate = 0;
     startedMillis = nowMillis;
+    wasMildMillis = nowMillis;
     mostWereWellMillis = nowMillis;
     queueWasShortMillis = nowMillis;
   }

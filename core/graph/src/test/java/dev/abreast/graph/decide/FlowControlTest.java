@@ -157,6 +157,28 @@ class FlowControlTest {
     assertThat(run(5, USUAL).refused).isZero();
   }
 
+  private void idle(int seconds) {
+    for (int ticks = 1000 * seconds / TICK_MILLIS; ticks > 0; ticks--) {
+      nowMillis += TICK_MILLIS;
+      tick(0);
+    }
+  }
+
+  @Test
+  void aColdStartRefusesNothing() {
+    idle(20);
+    lagOfAll = 2000;
+    long refused = run(8, USUAL).refused;
+    lagOfAll = 0;
+    assertThat(refused + run(10, USUAL).refused).isZero();
+  }
+
+  @Test
+  void aFloodOnAnIdleClusterIsRefused() {
+    idle(20);
+    assertThat(run(8, 4 * USUAL).refused).isPositive();
+  }
+
   @Test
   void theLeadersOwnQueueSetsALimitOnlyOnceItHasStood() {
     run(20, 0);
