@@ -92,6 +92,14 @@ def test_a_value_that_would_change_is_refused_and_holds_up_nothing(client, value
     assert client.commit().revision > 0
 
 
+def test_an_option_of_the_wrong_type_is_refused_and_holds_up_nothing(url):
+    with Client(url) as client:
+        gap = timedelta(seconds=1)
+        assert refusal(lambda: client.watch({"v": "RETURN 1"}, every_ms=gap)).code == "bad_request"
+        assert refusal(lambda: client.commit(cluster=b"c")).code == "bad_request"
+        assert client.commit().revision > 0
+
+
 def test_a_misspelt_option_is_refused(client, url):
     with pytest.raises(TypeError, match="guard"):
         client.commit(guard=[{"absent": ["Value", 1]}])

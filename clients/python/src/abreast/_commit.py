@@ -35,6 +35,8 @@ class CommitCall(Call):
             raise AbreastError("bad_request", '"deadline" must be whole Unix milliseconds')
         self._given_deadline: float = math.inf if deadline is None else deadline
         self._cluster: str | None = commit.pop("cluster", None)
+        if not isinstance(self._cluster, str | None):
+            raise AbreastError("bad_request", '"cluster" must be a string')
         has_own_key = "writer" in commit
         if not has_own_key:
             if "seq" in commit:

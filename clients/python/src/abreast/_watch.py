@@ -33,6 +33,8 @@ class Watch(Subscription):
     ) -> None:
         super().__init__(session)
         check_size(dump(members))
+        if not isinstance(every_ms, int):
+            raise AbreastError("bad_request", "every_ms takes a whole number of milliseconds")
         self.state: State | None = None
         self.error: AbreastError | None = None
         # It is set when the state changes or the group ends, and then replaced.
