@@ -9,15 +9,17 @@ const peer = (node, role) => {
   return { node, url: `http://${node}:1`, role, ready: true, ...figures };
 };
 
-function healthByName(own, heard) {
+function cards(own, heard) {
   const status = {
     ...own,
     voters: ["a:1", "b:1", "c:1"],
     lost_replicas: [{ node: "r", url: "http://r:1" }],
     summary: { voters: heard, worst_replicas: [] },
   };
-  return cardsOf(status, new Map()).map(({ name, health }) => `${name} ${health}`);
+  return cardsOf(status, new Map());
 }
+
+const healthByName = (...given) => cards(...given).map(({ name, health }) => `${name} ${health}`);
 
 test("each node has one card, and only those that a leader misses are down", () => {
   const [a, b] = [peer("a", "leader"), peer("b", "follower")];
@@ -25,6 +27,17 @@ test("each node has one card, and only those that a leader misses are down", () 
   expect(healthByName(b, [a, b])).toEqual(["r down", "c:1 down", "a well", "b well"]);
   expect(healthByName(b, [a])).toEqual(["r down", "c:1 down", "b well", "a well"]);
   expect(healthByName(b, [])).toEqual(["r unknown", "a:1 unknown", "c:1 unknown", "b well"]);
+});
+
+test("only the card of a node that is down says that it is not heard from", () => {
+  const [a, b] = [peer("a", "leader"), peer("b", "follower")];
+  const saying = (text, heard) =>
+    cards(b, heard).flatMap(({ name, lines }) => (lines.join().includes(text) ? [name] : []));
+
+  expect(saying("not heard", [a, b])).toEqual(["c:1"]);
+  expect(saying("no longer heard", [a, b])).toEqual(["r"]);
+  expect(saying("leader, ready", [a, b])).toEqual(["a"]);
+  expect(saying("heard", [])).toEqual([]);
 });
 
 test("a query on one line has no comment, and keeps its texts", () => {
