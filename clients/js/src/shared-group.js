@@ -83,6 +83,8 @@ export class SharedGroup {
   #isScheduled = false;
   /** @type {Timer} */
   #retry;
+  /** @type {Map<string, Timer>} */
+  #secondTries = new Map();
   /** @type {(() => void) | undefined} */
   #stopListening;
 
@@ -154,6 +156,8 @@ export class SharedGroup {
 
   #forgetGroup() {
     clearTimeout(this.#retry);
+    for (const timer of this.#secondTries.values()) clearTimeout(timer);
+    this.#secondTries.clear();
     this.#group?.close();
     this.#group = undefined;
     this.#names.clear();
@@ -311,7 +315,30 @@ export class SharedGroup {
     const results = new Map(held.map(([key, name]) => [key, state.members[name]]));
     if (!this.#awaited.every((key) => results.has(key))) return;
     this.#awaited = [];
+    for (const [key, result] of results) {
+      if (result?.error?.code !== "too_expensive") continue;
+      const before = this.#snapshot.results.get(key);
+      if (before && before.error?.code !== "too_expensive") this.#setAgainLater(key);
+    }
     this.#update({ state, results: /** @type {Snapshot["results"]} */ (results) });
+  }
+
+  /**
+   * A node doesn't try a named query again once it has cost too much, though the cause may pass.
+   * @param {string} key
+   */
+  #setAgainLater(key) {
+    clearTimeout(this.#secondTries.get(key));
+    const setAgain = () => {
+      this.#secondTries.delete(key);
+      const name = this.#names.get(key);
+      if (name === undefined) return;
+      if (this.#snapshot.results.get(key)?.error?.code !== "too_expensive") return;
+      // The change that is under way may drop it.
+      if (this.#isChanging) this.#setAgainLater(key);
+      else this.#group?.modify({ set: { [name]: JSON.parse(key) } }).catch(() => {});
+    };
+    this.#secondTries.set(key, setTimeout(setAgain, RETRY_MS));
   }
 
   /**

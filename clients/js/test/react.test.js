@@ -494,6 +494,37 @@ test("a paused component keeps an optimistic edit until its own rows hold the co
   expect(shown()).toEqual(["2@4", "1@4"]);
 });
 
+test("a query that turns too expensive is set again once, unless it has gone", async () => {
+  const error = { code: "too_expensive", message: "" };
+  const fail = (more) => {
+    const [name] = Object.keys(group.members);
+    return push("delta", {}, { members: { [name]: { error } }, ...more });
+  };
+  const wait = () => act(() => vi.advanceTimersByTimeAsync(1000));
+  await show(provided(panel(1), panel(2)));
+  await serve();
+  await fail();
+  expect(shown()).toEqual(["too_expensive", `2@${revision}`]);
+  await wait();
+  expect([await serve(), shown()]).toEqual([["modify"], [`1@${revision}`, `2@${revision}`]]);
+
+  await fail();
+  await wait();
+  expect(socket.sent.splice(0).filter((it) => !isProbe(it))).toMatchObject([{ op: "modify" }]);
+  await fail({ version: ++group.version });
+  await wait();
+  expect([await serve(), shown()]).toEqual([[], ["too_expensive", `2@${revision}`]]);
+
+  await push("snapshot", group.members);
+  await fail();
+  await show(provided(panel(2)));
+  await wait();
+  await serve();
+  await wait();
+  await serve();
+  expect(Object.values(group.members)).toEqual([{ query: "Q", params: { x: 2 } }]);
+});
+
 test("while the query that ended the group is looked for, the others keep their rows", async () => {
   await show(provided(...[1, 2, 3, 4].map((x) => panel(x, { query: x === 2 ? "OLD" : "Q" }))));
   await serve();
