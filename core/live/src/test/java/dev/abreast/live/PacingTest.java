@@ -163,6 +163,7 @@ final class PacingTest {
     node.millisAReading = 0;
     node.pass(3000);
     assertThat(alerts.getFirst().rows(1, "panel")).containsExactly(List.of(2399L));
+    assertThat(stats().polls()).as("only a paced view is polled").isEqualTo(isSlow ? 100 : 0);
     assertThat(stats().advances() - advances)
         .as("a poll of each, and then an evaluation that follows the graph")
         .isEqualTo(isSlow ? 2 * alerts.size() : 1);
@@ -236,6 +237,55 @@ final class PacingTest {
 
       assertThat(screen.rows(1, "m")).containsExactly(List.of(1L, 2L));
     }
+  }
+
+  @Test
+  void aPauseEndsInTenSecondsThoughTheLevelFalls() {
+    Screen dear = watch(1, SUM).getFirst();
+    node.engine.context.forcedLevel = 20;
+    write(3, false);
+    assertThat(stats().groupsPaced()).isOne();
+    dear.read();
+
+    node.engine.context.forcedLevel = 0.2;
+    write(102, false);
+
+    assertThat(dear.read()).anyMatch(Response.Delta.class::isInstance);
+  }
+
+  @Test
+  void aGapDoesNotExcuseRowsThatAreFarOlder() {
+    Screen screen = node.connect();
+    screen.subscribe(1, members(SUM, 0), 3000);
+    node.settle();
+    node.workers.paused = true;
+    write(130, false);
+    node.workers.paused = false;
+    node.settle();
+    assertThat(screen.read()).anyMatch(Response.Delta.class::isInstance);
+    assertThat(screen.state(1).revision()).isLessThan(node.revision() - 90);
+
+    write(25, false);
+
+    assertThat(screen.read()).hasSize(2).allMatch(Response.Lagging.class::isInstance);
+  }
+
+  @Test
+  void aViewMayGrowPastTheLimitOfAFirstEvaluationWithinOneGap() {
+    String query = "MATCH (j:Job) RETURN sum(reduce(s = 0, x IN range(1, 20000) | s + x * j.id))";
+    node.commit("{'put':['Job',0]}");
+    Screen screen = node.connect();
+    screen.subscribe(1, members(query, 0), 1000);
+    node.settle();
+    screen.read();
+
+    for (int i = 0; i < 10; i++) {
+      int first = i * 100;
+      node.commit(each(100, id -> "{'put':['Job',%d]}".formatted(first + id)));
+    }
+    node.pass(1100);
+
+    assertThat(screen.readOnly(Response.Delta.class).revision()).isEqualTo(node.revision());
   }
 
   /** Makes a commit in each tick, which the node gets to either at once or only 50 ms later. */

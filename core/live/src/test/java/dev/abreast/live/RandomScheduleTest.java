@@ -24,6 +24,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class RandomScheduleTest {
   private static final int STEPS = 500;
 
+  /** A paced group may need two cuts to catch up, and waits for up to 10 s before each. */
+  static final long PACED_MILLIS = 21_000;
+
   /** Seeds that have found a bug. */
   private static final long[] FINDERS = {10_888};
 
@@ -115,6 +118,8 @@ final class RandomScheduleTest {
       clients.unstall();
       node.settle();
       if (isPaced) {
+        node.pass(PACED_MILLIS);
+        clients.checkUpToDate(node.history);
         awaitEndOfPacing(node);
       }
       clients.checkUpToDate(node.history);

@@ -82,6 +82,7 @@ final class Advance extends Latecomer {
   private final boolean hasConsoles;
   private final long earlierWork;
   private final boolean savesRouting;
+  private final boolean wasParked;
   @Nullable Growth growth;
 
   /** Set when it is lent to another thread. */
@@ -151,6 +152,8 @@ final class Advance extends Latecomer {
     growth = shared.growth;
     savesRouting = shared.savesRouting;
     shared.savesRouting &= shared.inbox != null;
+    wasParked = shared.wasParked;
+    shared.wasParked &= shared.inbox != null;
   }
 
   @Override
@@ -294,9 +297,9 @@ final class Advance extends Latecomer {
     }
     if (savesRouting && before != null) {
       view.takeOverTests();
-      if (from == null) {
-        view.allowAnyGrowth();
-      }
+    }
+    if (wasParked || (savesRouting && before != null && from == null)) {
+      view.allowAnyGrowth();
     }
     view.begin(from, to, twoSteps ? thresholdMillis - 1 : to.timeMillis(), parts);
     if (from == null) {

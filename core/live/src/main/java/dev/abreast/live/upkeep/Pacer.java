@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares the node's time between its groups, max-min fairly. Coordinator only.
@@ -73,11 +74,17 @@ final class Pacer {
   /** This one goes by {@link #earned}. */
   private final TreeSet<Group> inDebt = new TreeSet<>(BY_END_OF_PAUSE);
 
+  /** The same groups, in the order in which they were paused. */
+  private final SequencedSet<Group> inDebtByAge = new ObjectLinkedOpenHashSet<>();
+
   /** Groups that have paid, and need a long evaluation. */
   private final SequencedSet<Group> inLine = new ObjectLinkedOpenHashSet<>();
 
   /** What a group has earned since the node started. */
   private double earned;
+
+  /** For how long it has been earning that. */
+  private long earningMillis;
 
   private long nowMillis;
   private long roundMillis;
@@ -117,7 +124,9 @@ final class Pacer {
 
   /** Lets a group have its next cut at once. It keeps its debt. */
   void release(Group group) {
-    if (group.isPaused && !inGap.remove(group) && !inDebt.remove(group)) {
+    if (group.isPaused && !inGap.remove(group)) {
+      inDebt.remove(group);
+      inDebtByAge.remove(group);
       inLine.remove(group);
     }
     group.isPaused = false;
@@ -136,6 +145,7 @@ final class Pacer {
     isBacklogged = briefAway > FEW_AWAY && millis - roundMillis >= roundLength();
     wasBacklogged |= isBacklogged;
     earned += isBacklogged ? 0 : level.perMilli() * (millis - nowMillis);
+    earningMillis += isBacklogged ? 0 : millis - nowMillis;
     nowMillis = millis;
   }
 
@@ -229,6 +239,7 @@ final class Pacer {
     if (group.hasOpenCut()) {
       return;
     }
+    group.lagAtCutMillis = group.isLate() ? nowMillis - group.openedMillis : 0;
     if (group.isPaced && nowMillis - group.openedMillis > SLOW_CUT_MILLIS) {
       group.paidAt = Math.max(group.paidAt, earned);
     }
@@ -260,7 +271,9 @@ final class Pacer {
     group.isPaused = true;
     group.pausedUntil = group.paidAt - debt * JITTER * draws.nextDouble();
     group.noteCostliest(nowMillis);
+    group.latestEndOfPause = earningMillis + MOST_DEBT_MILLIS;
     inDebt.add(group);
+    inDebtByAge.add(group);
   }
 
   /** Whether a group may open no cut yet. One that is asked for a revision needn't keep its gap. */
@@ -306,8 +319,9 @@ final class Pacer {
 
   /** What a group has come to owe during its pause lengthens the next, so that this one ends. */
   private void endDebts(List<Group> due) {
-    while (!inDebt.isEmpty() && inDebt.first().pausedUntil <= earned) {
-      Group group = inDebt.removeFirst();
+    for (Group group; (group = nextOutOfDebt()) != null; ) {
+      inDebt.remove(group);
+      inDebtByAge.remove(group);
       if (longWorkFor(group) > 0) {
         inLine.add(group);
       } else {
@@ -316,6 +330,18 @@ final class Pacer {
         resume(group, due);
       }
     }
+  }
+
+  /** A debt takes longer to pay once the level has fallen, so a pause ends with time too. */
+  private @Nullable Group nextOutOfDebt() {
+    if (inDebt.isEmpty()) {
+      return null;
+    }
+    if (inDebt.first().pausedUntil <= earned) {
+      return inDebt.first();
+    }
+    Group oldest = inDebtByAge.getFirst();
+    return oldest.latestEndOfPause <= earningMillis ? oldest : null;
   }
 
   private void serveLine(List<Group> due) {
