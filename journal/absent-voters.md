@@ -79,3 +79,11 @@ Its first run reported pushes out of order. The cause was in the recorder, which
 
 With the recorder mended, the same seed broke no promise in seven minutes at three voters, and nor did four minutes at five. `ExclusionTest` passed 40,000 seeds, and fails at its second if a promise is not inherited.
 Our first test of a returning voter passed with the blocking taken out, because that voter was never admitted. It now is, by its stop token, and the test fails as it should.
+
+## What a second round of tests showed
+
+A voter that came back on an empty disk inherited the promise, but looked for its end only once its disk named the voters. If the absent voter returned and led before the copy was complete,
+the two never spoke, and the empty one stayed unready. The model and the simulation have no voter without a list, so neither could show it.
+
+A voter that was replaced while cut off could join in an exclusion by its old list, and a restarted voter could inherit that promise in place of its real partner's.
+Real processes did not hit that window in ten restarts. A voter now promises only to a partner that lists it.

@@ -134,10 +134,12 @@ final class Exclusion {
     Absence said = status.absence();
     Absence theirs = said != null && said.voter().equals(question.absent()) ? said : null;
     boolean isMissed = new Pair(question.absent(), question.partner()).equals(missed);
+    // A voter that was replaced while away still finds itself in its own log, and is no partner.
+    boolean isListed = status.voters().contains(self);
     if (isMissed && isExcluding) {
       bindTo(question, status);
       weigh(theirs, status);
-    } else if (isMissed && theirs != null && theirs.stage() != Stage.RETURNED) {
+    } else if (isMissed && theirs != null && theirs.stage() != Stage.RETURNED && isListed) {
       bindTo(question, status);
       isExcluding = true;
       turn++;

@@ -59,6 +59,22 @@ class AdmissionTest extends PlayedVotersTestBase {
     assertThat(newer.isFollowed(2)).isTrue();
   }
 
+  /** The voter that was absent may be the next leader, and the only one to send it the graph. */
+  @Test
+  void anInheritedExclusionEndsThoughTheDiskIsStillEmpty() throws Exception {
+    Played partner = play(2);
+    Played absent = others.getLast();
+    absent.up = false;
+    partner.absence = new Absence(absent.address, Absence.Stage.VOUCHING, 0);
+    startAndAwaitAdmission();
+    assertThat(absent.isFollowed(2)).isFalse();
+
+    absent.up = true;
+    partner.absence = null;
+
+    await(() -> absent.isFollowed(2));
+  }
+
   @Test
   void aVoterThatRestartsBetweenRoundsIsNotHeard() throws Exception {
     Played restarting = play(2);

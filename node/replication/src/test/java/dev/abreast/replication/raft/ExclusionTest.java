@@ -68,12 +68,31 @@ class ExclusionTest {
     assertThat(exclusion.blocked()).isEmpty();
   }
 
+  /** Its partner could inherit that promise, in place of the one that the new voter relies on. */
+  @Test
+  void aVoterThatWasReplacedWhileAwayPromisesNothing() {
+    Exclusion exclusion = new Exclusion(VOTERS.get(0), 1);
+    var question = exclusion.review(VOTERS, Set.of(VOTERS.get(2)), 0, LogPosition.NONE).getFirst();
+    List<Address> later = List.of(VOTERS.get(1), VOTERS.get(2), new Address("d", 7400));
+
+    exclusion.hear(
+        question,
+        status(2, LogPosition.NONE, later, new Absence(VOTERS.get(2), Stage.VOUCHING, 4)));
+
+    assertThat(exclusion.report().isExcluded()).isFalse();
+  }
+
   private static VoterStatus status(long nonce, LogPosition position, Absence absence) {
+    return status(nonce, position, VOTERS, absence);
+  }
+
+  private static VoterStatus status(
+      long nonce, LogPosition position, List<Address> voters, Absence absence) {
     return new VoterStatus(
         nonce,
         position.term(),
         position,
-        VOTERS,
+        voters,
         "id",
         true,
         false,

@@ -106,6 +106,7 @@ abstract class PlayedVotersTestBase {
     volatile int level = FeatureLevel.NEWEST.number();
     volatile String clusterId = "id";
     volatile List<Address> joining = List.of();
+    volatile Absence absence;
 
     /** Whether its log names no other voter. */
     volatile boolean isAlone;
@@ -162,7 +163,7 @@ abstract class PlayedVotersTestBase {
           0,
           List.of(),
           joining,
-          null);
+          absence);
     }
 
     void awaitRounds(int count) throws InterruptedException {
