@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.kit.check.StalenessChecker.Excuses;
 import dev.abreast.kit.history.Event;
+import dev.abreast.kit.history.Tap;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
@@ -26,10 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a record's events in order, pairs answers with requests, and hands them to the checks. */
 public final class Checker implements Consumer<Event> {
+  /** Nodes move consoles at any time, so a record may end this soon after a handover has begun. */
+  private static final long YOUNG_HANDOVER_MILLIS = 2_000;
+
   private record Asked(Request request, long acknowledgedRevision) {}
 
   /** A group's newest subscription. */
-  private record Attempt(GroupChecker group, Excuses excuses) {}
+  private record Attempt(GroupChecker group, Excuses excuses, long sentMillis) {}
 
   private static final class ClientState {
     final Map<Long, Asked> calls = new HashMap<>();
@@ -155,7 +159,10 @@ public final class Checker implements Consumer<Event> {
       case Request.Subscribe subscribe -> {
         GroupChecker known = group(seen.client(), subscribe.members().keySet());
         var attempt =
-            new Attempt(known == null ? new GroupChecker(replay, null) : known, new Excuses());
+            new Attempt(
+                known == null ? new GroupChecker(replay, null) : known,
+                new Excuses(),
+                seen.millis());
         client.attempts.values().removeIf(earlier -> earlier.group.equals(known));
         client.attempts.put(subscribe.id(), attempt);
         attempt.group.onSubscribe(subscribe, acknowledgedRevision);
@@ -290,9 +297,11 @@ public final class Checker implements Consumer<Event> {
     clients.forEach((number, client) -> {
       for (Attempt attempt : client.attempts.values()) {
         GroupChecker.State held = attempt.group.state();
+        boolean isYoungHandover =
+            Tap.isHandover(number) && seen.millis() - attempt.sentMillis <= YOUNG_HANDOVER_MILLIS;
         verdict.check(
             Promise.EVERYTHING_SETTLES,
-            held != null && held.revision() >= acknowledgedRevision,
+            held == null ? isYoungHandover : held.revision() >= acknowledgedRevision,
             seen,
             () ->
                 "client %d ended with %s, short of %d"

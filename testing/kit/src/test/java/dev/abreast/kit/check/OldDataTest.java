@@ -129,6 +129,22 @@ class OldDataTest {
     assertAliveIsAllowed(isAllowed);
   }
 
+  /** A node may send a console elsewhere at any time, also just before the record ends. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a handover may have just begun,  true,  100001, 1000",
+    "but may not hang,                false, 100001, 2001",
+    "a console itself has no excuse,  false, 2,      1000",
+  })
+  void aGroupWithNoPushAtTheEnd(String story, boolean isAllowed, int client, long endMillis) {
+    send(client, new Request.Subscribe(1, new Bank(0, 1).counters()));
+    millis = endMillis;
+    note(Event.Kind.SETTLED, Event.NOBODY, 0);
+
+    assertThat(CheckerTest.broken(checker))
+        .isEqualTo(isAllowed ? Set.of() : Set.of(Promise.EVERYTHING_SETTLES));
+  }
+
   private void pauseUntil(long endMillis) {
     long length = endMillis - millis;
     millis = endMillis;
