@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -31,6 +32,11 @@ final class Compression {
           ZipMethod.BZIP2,
           ZipMethod.IMPLODING,
           ZipMethod.UNSHRINKING);
+
+  private static final String ENTRY_START = "PK\3\4";
+
+  /** The most that the checksum and the sizes take, where they follow an entry's data. */
+  private static final int DESCRIPTOR_BYTES = 24;
 
   private Compression() {}
 
@@ -93,6 +99,7 @@ final class Compression {
       throw damage(e);
     }
     try {
+      requireAllListed(Collections.list(archive.getEntriesInPhysicalOrder()), bytes);
       List<ZipArchiveEntry> files =
           Collections.list(archive.getEntries()).stream()
               .filter(entry -> entry.getName().matches("(.*/)?[^./][^/]*"))
@@ -111,6 +118,30 @@ final class Compression {
     } catch (IOException | RuntimeException e) {
       archive.close();
       throw e;
+    }
+  }
+
+  /**
+   * The library takes the last directory that it finds, as far as that is whole. So entries may lie
+   * before or after those that it lists, if the file is damaged, cut short or two files joined.
+   */
+  private static void requireAllListed(List<ZipArchiveEntry> entries, FileBytes bytes)
+      throws IOException {
+    if (entries.isEmpty()) {
+      return;
+    }
+    long end = entries.getLast().getDataOffset() + entries.getLast().getCompressedSize();
+    if ((entries.getFirst().getLocalHeaderOffset() > 0 && startsEntry(bytes, 0, 0))
+        || (end > 0 && startsEntry(bytes, end, DESCRIPTOR_BYTES))) {
+      throw new ZipException("the file is damaged or cut short");
+    }
+  }
+
+  private static boolean startsEntry(FileBytes bytes, long from, int leeway) throws IOException {
+    try (var channel = bytes.openChannel()) {
+      byte[] found =
+          Channels.newInputStream(channel.position(from)).readNBytes(leeway + ENTRY_START.length());
+      return new String(found, ISO_8859_1).contains(ENTRY_START);
     }
   }
 

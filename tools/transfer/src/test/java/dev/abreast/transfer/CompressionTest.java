@@ -70,6 +70,26 @@ class CompressionTest {
   }
 
   @Test
+  void aZipWhoseDirectoryLacksAnEntryIsRefused() throws IOException {
+    String one = new String(zip(noise(60), ZipEntry.STORED, Zip64Mode.Never), ISO_8859_1);
+    var two = new ByteArrayOutputStream();
+    try (var zip = new ZipArchiveOutputStream(two)) {
+      for (String name : new String[] {"a.csv", "b.csv"}) {
+        zip.putArchiveEntry(new ZipArchiveEntry(name));
+        zip.write(noise(60));
+        zip.closeArchiveEntry();
+      }
+    }
+    byte[] damaged = two.toByteArray();
+    damaged[two.toString(ISO_8859_1).lastIndexOf("PK\1\2")] ^= 1;
+    for (byte[] file : new byte[][] {damaged, (one + one).getBytes(ISO_8859_1)}) {
+      assertThatIOException()
+          .isThrownBy(() -> read("a.zip", file))
+          .withMessageContaining("damaged");
+    }
+  }
+
+  @Test
   void aZipThatChangesIsNotReadAgain() throws IOException {
     Path path =
         Files.write(folder.resolve("a.zip"), zip(noise(200_000), ZipEntry.STORED, Zip64Mode.Never));
