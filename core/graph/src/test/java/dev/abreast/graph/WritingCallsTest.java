@@ -130,6 +130,17 @@ final class WritingCallsTest {
         .containsExactly(7L, 8L);
   }
 
+  @Test
+  void manyIdsAloneCostNoMoreThanAScanOfManySmallLabels() {
+    for (int label = 0; label < 300; label++) {
+      store.run("CREATE (:L%d {id: %d})".formatted(label, label));
+    }
+    assertThat(
+            store.run(
+                "WITH range(1, 600) AS ids MATCH (x) WHERE x.id IN ids SET x.n = 1 RETURN count(x)"))
+        .containsExactly(299L);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',

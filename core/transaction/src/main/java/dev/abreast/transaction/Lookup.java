@@ -53,7 +53,11 @@ final class Lookup implements Pattern.Step {
   public void take(Matcher matcher) {
     Reader reader = matcher.reader;
     List<?> keys = index == null || reader.has(index) ? keys(matcher) : null;
-    matcher.bindEach(node, keys == null ? reader.vertices(label) : find(keys, matcher), rest);
+    if (keys == null || (label == null && reader.prefersScanToIds(keys.size()))) {
+      matcher.bindEach(node, reader.vertices(label), rest);
+    } else {
+      matcher.bindEach(node, find(keys, matcher), rest);
+    }
   }
 
   /** Null if the condition would fail for every vertex. */

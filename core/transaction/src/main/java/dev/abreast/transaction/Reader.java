@@ -176,6 +176,15 @@ final class Reader implements GraphReader {
   }
 
   /**
+   * Whether seeking so many ids in every label would take much of the budget, and more look-ups
+   * than there are vertices.
+   */
+  boolean prefersScanToIds(int ids) {
+    long lookUps = (long) ids * data.firstLabels().size();
+    return lookUps > most() / 4 && data.vertices(null, Math.min(lookUps, most())) != null;
+  }
+
+  /**
    * Adds the vertices that have this id, and this label in any place. Null stands for any label.
    */
   void lookUp(@Nullable String label, @Nullable Object id, List<Vertex> found) {
