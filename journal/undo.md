@@ -31,3 +31,8 @@ A count of the matches would be cheap, but says nothing of errors, constraints o
 ## Acting for a user
 
 The user shares the field of the write's name, after a byte that no UTF-8 has. So no block's layout changes, and an older node that met one would only show an odd name. A subject such as "billing for ann" was rejected, since a token could have that subject too.
+
+## One run of an update
+
+An update's name comes from its text, so `--update` with no end first took back every later run of the same statement too. It also reported success from an archive that ended halfway, and left the bookmark, after which the update skipped the undone rows.
+It now stops where the bookmark is deleted. If the archive doesn't reach that, it deletes the bookmark itself, under a guard that the update has gone no further.

@@ -11,11 +11,13 @@ import dev.abreast.replication.archive.Moment;
 import dev.abreast.transfer.Diff;
 import dev.abreast.transfer.DiffSummary;
 import dev.abreast.transfer.Undo;
+import dev.abreast.transfer.UpdateRun;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -76,13 +78,19 @@ final class UndoCommand implements Callable<Integer> {
       throw new IllegalArgumentException("give --until, or the name of an update with --update");
     }
     Archive archive = Archive.open(folder);
-    List<Diff> diffs = find(archive);
+    UpdateRun run =
+        update != null && until.equals(ArchiveReplay.NO_END) ? new UpdateRun(update) : null;
+    List<Diff> diffs = find(archive, run);
     // The archive has grown meanwhile.
     try (Graph copy = Archive.open(folder).stateAt(null)) {
       if (isDryRun) {
         return undo(diffs, copy, null);
       }
       try (Client client = connection.client(archive.cluster())) {
+        Commit abandonment = run == null ? null : run.abandonment();
+        if (abandonment != null) {
+          abandon(abandonment, client);
+        }
         return undo(
             diffs,
             copy,
@@ -93,14 +101,29 @@ final class UndoCommand implements Callable<Integer> {
     }
   }
 
-  private List<Diff> find(Archive archive) throws IOException {
+  /** An update that kept its bookmark would later go on after the rows that were undone. */
+  private static void abandon(Commit abandonment, Client client) throws IOException {
+    try {
+      var _ = client.commit(abandonment).join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof AbreastException refusal
+          && refusal.code() == ErrorCode.GUARD_FAILED) {
+        throw new IOException(
+            "the update has gone further than the archive. Stop it if it still runs, let the archive catch up, and try again. Nothing was changed");
+      }
+      throw e;
+    }
+    System.err.println("The update had not finished. If you run it again, it starts afresh");
+  }
+
+  private List<Diff> find(Archive archive, @Nullable UpdateRun run) throws IOException {
     List<Diff> diffs = new ArrayList<>();
     List<String> missing = new ArrayList<>();
     String range =
         new ArchiveReplay(archive, after, until)
             .run(
                 (graph, revision, _) -> {
-                  if (isChosen(graph, revision)) {
+                  if ((run == null || run.takes(graph, revision)) && isChosen(graph, revision)) {
                     diffs.add(new Diff(graph, revision));
                   }
                 },
