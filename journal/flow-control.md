@@ -70,3 +70,16 @@ Each of the three had a limit from the cold warm-up already, so these runs don't
 A cold start at 3,000 commits a second is slower than before. Its backlog was gone after 14 s, with the second controller and as it is now, and after 10 and 8 s on 0.10.0.
 The first cut leaves the nodes idle for a second or two, and the refused commits come again. A higher floor of half the rate would hardly have applied, so we left it.
 With a replica that was stopped for nine tenths of the time, none of 6,297 commits was refused. An import of 40,000 rows beside 400 consoles finished, but was over before a limit could act, and left them 5 s behind.
+
+## What full size showed
+
+The rules above did harm in three settings that the model lacked. They are the reason for today's narrower ones.
+
+| Setting | What happened | Change |
+| --- | --- | --- |
+| [484 nodes](a-thousand-nodes.md) | Some node was always late, so a healthy cluster took 13,000 of 30,000 commits a second | late nodes under a tenth of all don't count |
+| The rig at its ordinary rate | All six runs refused commits from their cold start on. On a busy host the help desk took 24,381 a second, against 29,784 on 0.10.0 | the first 11 s of traffic are no surge |
+| Retail just over capacity | The limit held it under half of 12,000 a second in three runs of three, with acknowledgements 65 s late, and consoles were no fresher. 0.9.3 took it all, about 1 s behind | at a steady rate, only a lag of 3 s sets a limit. A limit that doesn't move the lag rises until it is lifted |
+
+The model assumed one queue, in which fewer commits always mean less lag. A late engine merges its commits, so its lag hardly follows their rate.
+The price of the narrower rules is that nodes which all slow down get 3 s behind before a commit is refused.

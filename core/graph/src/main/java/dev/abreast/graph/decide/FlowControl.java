@@ -5,8 +5,8 @@ import java.util.ArrayDeque;
 /**
  * Decides how many commits a second the leader takes, so that consoles stay fresh and no queue of
  * commits stands. There is no limit until nodes are late and the commits are to blame: either
- * clearly more are offered than the cluster has lately taken with ease, or most nodes stay late
- * with no more groups than before. So a hot commit, a crowd or one slow node sets none.
+ * clearly more are offered than the cluster has lately taken or most nodes stay seconds behind with
+ * no more groups than before. So a hot commit, a crowd or one slow node sets none.
  *
  * <p>The limit then follows the lag, by proportional and integral control of its logarithm. Rates
  * are in the units of {@link RateLimit}. One thread at a time may use it.
@@ -19,9 +19,6 @@ final class FlowControl {
 
   /** A wait in the leader's queue gains nothing, where a late node's batches get cheaper. */
   private static final double WEIGHT_OF_WAIT = 1.5;
-
-  /** At the usual rate, a shorter lag does less harm than refusals and their retries would. */
-  private static final long STALE_MILLIS = 1000;
 
   /** A lag past this cuts the limit no faster, since the backlog must get time to drain. */
   private static final long MOST_LAG_MILLIS = 1500;
@@ -51,15 +48,20 @@ final class FlowControl {
   private static final double SHARE_OF_SURGE = 0.25;
 
   /**
-   * While most nodes are late, that floor sinks to half of the lower rate. It does so slowly, since
-   * some lag passes by itself, such as that of code which is still being compiled.
+   * Some lag doesn't follow the rate, since a late node merges more. So while the lag stands above
+   * its target the floor rises, until the limit refuses nothing and is lifted.
    */
-  private static final double FLOOR_HALF_LIFE_SECONDS = 5;
+  private static final double FLOOR_DOUBLING_MILLIS = 10_000;
 
+  private static final long STANDING_MILLIS = 5000;
+
+  /** At the usual rate, a shorter lag does less harm than refusals and their retries would. */
+  private static final long SEVERE_MILLIS = 3000;
+
+  /** Such a lag must last this long, and the floor is then this share of the rate. */
   private static final long STUCK_MILLIS = 2000;
 
-  /** A queue that stands for less is a burst, which harms no console. */
-  private static final long STANDING_MILLIS = 3000;
+  private static final double SHARE_WHEN_STUCK = 0.35;
 
   private static final long UNNEEDED_MILLIS = 2000;
 
@@ -68,12 +70,9 @@ final class FlowControl {
 
   /**
    * Traffic that begins after so long with no commit has no usual rate either, and meets cold code,
-   * whose lag passes sooner with no limit. It is watched until the samples are all of it, unless
-   * most nodes stay late with the worst past {@link #SEVERE_MILLIS}.
+   * whose lag passes sooner with no limit. It is watched until the samples are all of it.
    */
   private static final long IDLE_MILLIS = 3000;
-
-  private static final long SEVERE_MILLIS = 3000;
 
   /** After so long with no tick, this voter has not led in between. */
   private static final long BREAK_MILLIS = 3000;
@@ -89,9 +88,6 @@ final class FlowControl {
   private double limit = NO_LIMIT;
   private double floor;
 
-  /** The rate at which the limit was set. */
-  private double surgeRate;
-
   /** The highest rate that the cluster has lately kept up for some seconds. */
   private double usualRate;
 
@@ -99,8 +95,15 @@ final class FlowControl {
   private long startedMillis;
   private long wasIdleMillis;
   private long wasMildMillis;
-  private long mostWereWellMillis;
-  private long queueWasShortMillis;
+
+  /** The worst lag under this limit, and the least since then. */
+  private long peakLagMillis;
+
+  private long lowLagMillis;
+
+  /** When the lag was last on target, or clearly passed one of those two. */
+  private long respondedMillis;
+
   private long neededMillis;
   private long laggedMillis;
 
@@ -129,29 +132,32 @@ final class FlowControl {
     while (nowMillis - samples.getFirst().millis > KEPT_MILLIS) {
       samples.remove();
     }
-    boolean isWidespread = consoles.isWidespread() || waitMillis > ConsoleLag.LATE_MILLIS;
-    boolean isLate = isWidespread || now.hasLateNode;
-    mostWereWellMillis = consoles.isWidespread() ? mostWereWellMillis : nowMillis;
-    queueWasShortMillis = waitMillis > ConsoleLag.LATE_MILLIS ? queueWasShortMillis : nowMillis;
+    boolean isLate = now.hasLateNode || waitMillis > ConsoleLag.LATE_MILLIS;
     wasIdleMillis = admittedRate(IDLE_MILLIS, 0) > 0 ? wasIdleMillis : nowMillis;
     wasMildMillis =
         consoles.isWidespread() && consoles.worstMillis() >= SEVERE_MILLIS
             ? wasMildMillis
             : nowMillis;
     boolean isLearning =
-        nowMillis - startedMillis < LEARNING_MILLIS
-            || (nowMillis - wasIdleMillis < KEPT_MILLIS
-                && nowMillis - wasMildMillis < STUCK_MILLIS);
+        nowMillis - startedMillis < LEARNING_MILLIS || nowMillis - wasIdleMillis < KEPT_MILLIS;
+    boolean isStuck = nowMillis - wasMildMillis > STUCK_MILLIS;
     if (limit != NO_LIMIT) {
-      steer(last, now, isWidespread);
-    } else if (isLearning || !isLate) {
-      learn(nowMillis - last.millis);
-    } else if (!isCrowd(now) && areCommitsToBlame(now)) {
-      surgeRate = admittedRate(500, 0);
-      floor = Math.max(SHARE_OF_USUAL * Math.min(usualRate, surgeRate), SHARE_OF_SURGE * surgeRate);
+      followLag(consoles.worstMillis(), now);
+      steer(last, now, isStuck);
+    } else if (!isCrowd(now) && (isStuck || (isLate && !isLearning && isSurge()))) {
+      double rate = admittedRate(500, 0);
+      floor =
+          isStuck
+              ? SHARE_WHEN_STUCK * rate
+              : Math.max(SHARE_OF_USUAL * Math.min(usualRate, rate), SHARE_OF_SURGE * rate);
       neededMillis = nowMillis;
       laggedMillis = nowMillis;
-      setLimit(surgeRate * shareServed(now));
+      respondedMillis = nowMillis;
+      peakLagMillis = consoles.worstMillis();
+      lowLagMillis = peakLagMillis;
+      setLimit(rate * shareServed(now), nowMillis);
+    } else if (isLearning || !isLate) {
+      learn(nowMillis - last.millis);
     }
     return limit;
   }
@@ -170,8 +176,6 @@ final class FlowControl {
     usualRate = 0;
     startedMillis = nowMillis;
     wasMildMillis = nowMillis;
-    mostWereWellMillis = nowMillis;
-    queueWasShortMillis = nowMillis;
   }
 
   /** It leaves out the last moments, whose effect has yet to show. */
@@ -181,11 +185,15 @@ final class FlowControl {
     usualGroups = before(1000).groups;
   }
 
-  private void steer(Sample last, Sample now, boolean isWidespread) {
+  private void steer(Sample last, Sample now, boolean isStuck) {
     boolean isRefusing = now.offered - last.offered > now.admitted - last.admitted;
     if (isRefusing) {
       neededMillis = now.millis;
-    } else if (now.millis - neededMillis > UNNEEDED_MILLIS && now.lagMillis <= TARGET_MILLIS) {
+    } else if (now.millis - neededMillis > UNNEEDED_MILLIS
+        && (now.lagMillis <= TARGET_MILLIS || stoodFor(now.millis) > 0)) {
+      if (stoodFor(now.millis) > 0) {
+        usualRate = Math.max(usualRate, admittedRate(UNNEEDED_MILLIS, 0));
+      }
       limit = NO_LIMIT;
       return;
     }
@@ -196,28 +204,34 @@ final class FlowControl {
     double integral =
         now.millis - laggedMillis > PROMPT_FOR_MILLIS ? INTEGRAL_WHILE_PROMPT : INTEGRAL;
     double factor = Math.exp(-PROPORTIONAL * rise - integral * excess * seconds);
-    if (isWidespread && excess > 0) {
-      double lowest = Math.min(floor, Math.min(surgeRate, usualRate) / 2);
-      floor = Math.max(lowest, floor * Math.pow(0.5, seconds / FLOOR_HALF_LIFE_SECONDS));
-    }
-    if (!isCrowd(now) && (isRefusing || areCommitsToBlame(now))) {
-      setLimit(limit * factor);
+    if (!isCrowd(now) && (isRefusing || isStuck || (now.hasLateNode && isSurge()))) {
+      setLimit(limit * factor, now.millis);
     } else {
-      limit = Math.max(limit * factor, Math.min(limit, usualCeiling()));
+      setLimit(Math.max(limit * factor, Math.min(limit, usualCeiling())), now.millis);
     }
   }
 
-  private void setLimit(double wanted) {
-    limit = Math.max(wanted, Math.max(floor, LEAST_RATE));
+  private void followLag(long lagMillis, Sample now) {
+    boolean isPeak = lagMillis > peakLagMillis + TARGET_MILLIS;
+    boolean isLow = lagMillis < lowLagMillis - TARGET_MILLIS;
+    peakLagMillis = isPeak ? lagMillis : peakLagMillis;
+    lowLagMillis = isPeak || isLow ? lagMillis : lowLagMillis;
+    if (isPeak || isLow || now.lagMillis <= TARGET_MILLIS) {
+      respondedMillis = now.millis;
+    }
   }
 
-  private boolean areCommitsToBlame(Sample now) {
-    double usual = usualCeiling();
-    boolean isSurge = offeredRate(500, 0) > usual && offeredRate(1600, 600) > usual;
-    boolean isStuck =
-        now.millis - mostWereWellMillis > STUCK_MILLIS
-            || now.millis - queueWasShortMillis > STANDING_MILLIS;
-    return (isSurge && now.hasLateNode) || (isStuck && now.lagMillis >= STALE_MILLIS);
+  private void setLimit(double wanted, long nowMillis) {
+    double growth = Math.pow(2, stoodFor(nowMillis) / FLOOR_DOUBLING_MILLIS);
+    limit = Math.max(wanted, growth * Math.max(floor, LEAST_RATE));
+  }
+
+  private long stoodFor(long nowMillis) {
+    return Math.max(0, nowMillis - respondedMillis - STANDING_MILLIS);
+  }
+
+  private boolean isSurge() {
+    return offeredRate(500, 0) > usualCeiling() && offeredRate(1600, 600) > usualCeiling();
   }
 
   /** The nodes refuse or end newcomers themselves, which must come before refusing commits. */

@@ -180,11 +180,28 @@ class FlowControlTest {
   }
 
   @Test
-  void theLeadersOwnQueueSetsALimitOnlyOnceItHasStood() {
-    run(20, 0);
+  void theLeadersOwnQueueSetsALimitOnlyInASurge() {
+    capacity = 100_000;
+    run(20, USUAL);
     waitMillis = 700;
-    assertThat(run(2.5, USUAL).refused).isZero();
-    assertThat(run(2, USUAL).refused).isPositive();
+    assertThat(run(20, USUAL).refused).isZero();
+    assertThat(run(3, 2 * USUAL).refused).isPositive();
+  }
+
+  @Test
+  void aLagThatDoesNotFollowTheRateRefusesNoSteadyTraffic() {
+    idle(20);
+    lagOfAll = 2000;
+    assertThat(run(120, USUAL).refused).isZero();
+  }
+
+  @Test
+  void aLimitThatCuresNoLagEnds() {
+    capacity = 100_000;
+    lagOfAll = 1000;
+    run(20, USUAL);
+    assertThat(run(45, 2 * USUAL).refused).isPositive();
+    assertThat(run(60, 2 * USUAL).refused).isZero();
   }
 
   @Test
@@ -200,7 +217,7 @@ class FlowControlTest {
   void nodesThatAllBecomeSlowerCatchUp() {
     run(20, USUAL);
     capacity = 1400;
-    run(15, USUAL);
+    run(35, USUAL);
     Result steady = run(30, USUAL);
     assertThat(steady.worst).isLessThan(500);
     assertThat(steady.admittedPerSecond).isGreaterThan(0.95 * capacity);
