@@ -160,15 +160,41 @@ final class HiddenValuesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (:Depot {id: 1})<-[:AT]-(v:Depot) WHERE v.price > $guess RETURN v.id",
+        "MATCH (:Depot {id: 1})<-[v:AT]-(d:Depot) WHERE v.price > $guess RETURN d.id"
+      })
+  void norDoesAViewOfAnotherLabelWhenAHiddenVertexIsLinked(String text) {
+    Policies policies = policies("this.owner = $auth.sub");
+    Tuning tuning = Tuning.DEFAULT.withRows(0, 0);
+    List<String> writes =
+        List.of(
+            "MATCH (d:Depot {id: 1}) CREATE (d)<-[:AT {price: 700}]-(:Load {id: 99, price: 700})",
+            "MATCH (l:Load {id: 99}) DETACH DELETE l");
+    try (Graph graph = new Graph()) {
+      run(GRAPH, graph);
+      assertThat(upkeep(text, 650, policies, tuning, graph, writes))
+          .isEqualTo(upkeep(text, 750, policies, tuning, graph, writes));
+    }
+  }
+
   /** The advances and the work of a view, while a hidden price rises to 700 and falls back. */
   private static List<Number> upkeep(
       String text, long guess, Policies policies, Tuning tuning, Graph graph) {
+    String set = "MATCH (l:Load {id: 1}) SET l.price = ";
+    return upkeep(text, guess, policies, tuning, graph, List.of(set + 700, set + 617));
+  }
+
+  private static List<Number> upkeep(
+      String text, long guess, Policies policies, Tuning tuning, Graph graph, List<String> writes) {
     var query = new Member(text, Map.of("auth.sub", "ann", "guess", guess));
     var planner = new Planner(ViewLimits.DEFAULT, tuning, new Interest());
     var view = new Watched(planner, planner.key(policies.applyTo(query, Policies.Use.OWN)), graph);
     var _ = view.catchUp();
-    for (int price : List.of(700, 617)) {
-      run("MATCH (l:Load {id: 1}) SET l.price = " + price, graph);
+    for (String write : writes) {
+      run(write, graph);
       var _ = view.catchUp();
     }
     return List.of(view.advances, view.workWithParts());
