@@ -82,4 +82,5 @@ The rules above did harm in three settings that the model lacked. They are the r
 | Retail just over capacity | The limit held it under half of 12,000 a second in three runs of three, with acknowledgements 65 s late, and consoles were no fresher. 0.9.3 took it all, about 1 s behind | at a steady rate, only a lag of 3 s sets a limit. A limit that doesn't move the lag rises until it is lifted |
 
 The model assumed one queue, in which fewer commits always mean less lag. A late engine merges its commits, so its lag hardly follows their rate.
+With the narrower rules, retail took all 12,000 a second in two runs on a slower machine, with an acknowledgement p99 of 0.3 and 3.6 s against 0.6 on 0.10.0. Both builds ended about 7,000 groups there.
 The price of the narrower rules is that nodes which all slow down get 3 s behind before a commit is refused.

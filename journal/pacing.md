@@ -81,3 +81,10 @@ The script of that known issue still fails. In one run, the node forced 194 resy
 
 First evaluations are not charged. A client's debt lasts only as long as its `Account`: one connection, or all the connections of one subject at a time.
 A paced group that is under a second behind is not told.
+
+## At full size
+
+`7ab8f7f2` ran three times in turn with 0.9.3, on a quiet host. [The manual](../docs/performance.md#costly-groups) has the videos' figures. Ordinary groups met their goal of 100 ms, and dear ones missed theirs of 1 s.
+At most 1,731 groups were paced. With the alerts, no group was ended, against over 8,000 resyncs in each run of 0.9.3, and the slowest dear push took 30.4 s.
+Freight on three cores had a p99 of 489, 362 and 516 ms, against 528, 439 and 433. Retail collapsed with no group paced, because of [flow control](flow-control.md#what-full-size-showed).
+A later fix ends each pause within ten seconds, which makes a fifth more advances, so these figures may be too good for the release.
