@@ -92,6 +92,7 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | | a polled view is known only at its own revision | its advance counts as having lost track, so no other path can take it for current |
 | | a paused group's old rows are few | `OpenCuts` counts them, and ends the pause if they have no room, which a scene of `HeapAccountTest` checks. The old results of a parked view's parts are not counted |
 | [Flow control](flow-control.md) | a refused commit leaves no trace, and fewer commits make nodes less late | it is refused before the leader's queue. `OwnLagTest` and `FlowControlTest` cover nodes that stay late. It keeps 11 s of samples and 10,000 origins |
+| [Refusing at a connection's window](flow-control.md#commits-that-never-reach-the-leader) | a pong waits as long as the commits before it | nothing but speed: a client that answers no ping only waits. `CommitWindowTest` covers loaders, bursts and backlogs. It keeps no commit |
 | [Full disks](full-disks.md) | a refusal outside the log says nothing of an earlier attempt | it has no revision, which `FullDisksTest` checks. A commit that it wrongly takes for a delete only uses up the reserve |
 | [Evaluations in turn](evaluations-in-turn.md) | no long job waits for another while it holds a turn | each keeps one turn in four, which `SlowLaneTest` checks. `RandomScheduleTest` shrinks the slices |
 | [One thread on crowded cores](crowded-cores.md) | no answer depends on the thread that advances a view | `RandomScheduleTest` and `RandomSharingTest` switch it at their ticks. It keeps nothing |

@@ -84,3 +84,26 @@ The rules above did harm in three settings that the model lacked. They are the r
 The model assumed one queue, in which fewer commits always mean less lag. A late engine merges its commits, so its lag hardly follows their rate.
 With the narrower rules, retail took all 12,000 a second in two runs on a slower machine, with an acknowledgement p99 of 0.3 and 3.6 s against 0.6 on 0.10.0. Both builds ended about 7,000 groups there.
 The price of the narrower rules is that nodes which all slow down get 3 s behind before a commit is refused.
+One cold voter on two crowded cores had 10,000 consoles of freight and 13,000 commits a second for 20 s. In one run each, watching for 11 s made its ack p99 fall from 1,370 to 616 ms, with no limit set. On 0.10.0 it was 235.
+
+## Commits that never reach the leader
+
+In a surge at full size nothing was refused, and acknowledgements took 25 s. Four connections have at most 8,192 statements open, which at 31,450 a second is 260 ms in all.
+By that arithmetic the leader saw neither a higher rate nor a late queue, and the excess stood unread in the sockets. One connection to one voter shows the same.
+
+| Option | Why not, or why |
+| --- | --- |
+| Refuse whatever finds the window full | A loader relies on being slowed down. |
+| Read ahead, and time each commit | It costs memory for each connection. |
+| Refuse once pongs, which queue behind the commits, have been late for some seconds | A backlog at the usual rate would be refused too, and retries only slow it down. |
+| **The same, but only if the client has sped up while its wait grew** | The commits between two pongs, over the time between their pings, give the rate at which the client sent them. |
+
+A voter on two cores of a crowded machine had 1,250 consoles of the control room, and 4,000 commits a second on one connection, four times as many for 15 of 20 s. Each row is one run.
+
+| Build | Ack p50, ms | Ack p99, ms | Taken/s | Within 1 s | Refused/s | Ack p99 in the fifth second after it, ms |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| before | 6,631 | 12,517 | 8,441 | 872 | 0 | 10,027 |
+| after | 982 | 1,680 | 10,609 | 5,719 | 2,393 | 29 |
+
+A refusal still costs its decoding. With four nodes on three cores the socket threads could not keep up with a threefold surge, and the ack p99 was 3.5 s.
+A surge that begins while a client's own window is already full can't be seen, and waits. This has not run at full size.
