@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.abreast</groupId>
     <artifactId>abreast</artifactId>
-    <version>0.11.0</version>
+    <version>0.11.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>abreast-model</artifactId>
