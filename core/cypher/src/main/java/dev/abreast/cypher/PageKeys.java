@@ -4,7 +4,6 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.ScalarFunction;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The keys by which a long list's query cuts its rows into pages. */
 public final class PageKeys {
@@ -17,24 +16,45 @@ public final class PageKeys {
    * compare with the ends. A row can then be past one page's end and before the next one's start.
    */
   public static boolean differ(Query query) {
-    return query.parameterNames().containsAll(ENDS)
-        && query.parameterNames().contains("limit")
-        && Parts.of(query.shape()).flatMap(part -> keysIn(part, query)).distinct().count() > 1;
+    if (!query.parameterNames().containsAll(ENDS) || !query.parameterNames().contains("limit")) {
+      return false;
+    }
+    List<List<Expr>> candidates =
+        comparisonsOfEnds(query).stream()
+            .map(call -> possibleKeys(call, query))
+            .filter(keys -> !keys.isEmpty())
+            .toList();
+    return !candidates.isEmpty()
+        && candidates.getFirst().stream()
+            .noneMatch(key -> candidates.stream().allMatch(keys -> keys.contains(key)));
   }
 
-  private static Stream<Expr> keysIn(Expr part, Query query) {
-    return part instanceof Expr.Call(var function, var pair)
-            && function == ScalarFunction.SORTS_AFTER
-            && pair.stream().anyMatch(side -> readsAnEnd(side, query))
-        ? pair.stream().filter(side -> !readsAnEnd(side, query)).map(key -> asWritten(key, query))
-        : Stream.empty();
+  /** An end that no call names may reach any of them through a variable. */
+  private static List<Expr> comparisonsOfEnds(Query query) {
+    List<Expr> calls =
+        Parts.of(query.shape())
+            .filter(part ->
+                part instanceof Expr.Call(var function, _)
+                    && function == ScalarFunction.SORTS_AFTER)
+            .toList();
+    boolean namesBoth =
+        ENDS.stream()
+            .allMatch(end -> calls.stream().anyMatch(call -> reads(call, List.of(end), query)));
+    return calls.stream().filter(call -> !namesBoth || reads(call, ENDS, query)).toList();
   }
 
-  private static boolean readsAnEnd(Expr side, Query query) {
-    return Parts.of(side)
+  private static List<Expr> possibleKeys(Expr call, Query query) {
+    return call.children().stream()
+        .filter(side -> !reads(side, ENDS, query))
+        .map(key -> asWritten(key, query))
+        .toList();
+  }
+
+  private static boolean reads(Expr expr, List<String> names, Query query) {
+    return Parts.of(expr)
         .anyMatch(part ->
             part instanceof Expr.Parameter parameter
-                && ENDS.contains(String.valueOf(query.nameOf(parameter))));
+                && names.contains(String.valueOf(query.nameOf(parameter))));
   }
 
   private static Expr asWritten(Expr key, Query query) {

@@ -56,6 +56,14 @@ class FollowSchemaTest extends WithDatabase {
   }
 
   @Test
+  void soDoesOneThatOnlyTurnsTheSignOfZero() throws Exception {
+    database.execute(
+        "CREATE SCHEMA lab; CREATE TABLE lab.gauges (id int PRIMARY KEY, level float8); INSERT INTO lab.gauges VALUES (1, 0)");
+    expectStopAt(
+        "ALTER TABLE lab.gauges ALTER level TYPE float8 USING -level", "gauges.level has been");
+  }
+
+  @Test
   void soDoesAChangeOfKeyOrOfSchemaName() throws Exception {
     expectStopAt(
         "ALTER TABLE steps REPLICA IDENTITY FULL, DROP CONSTRAINT steps_pkey; ALTER TABLE steps ADD PRIMARY KEY (id)",

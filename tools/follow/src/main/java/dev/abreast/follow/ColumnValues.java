@@ -13,6 +13,7 @@ import java.time.OffsetTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
@@ -103,13 +104,15 @@ final class ColumnValues {
 
   /** Whether a property has this text's value. */
   boolean matches(String text, @Nullable Object stored) {
-    return isSame(parse(text), stored);
+    return isSame(parse(text), stored, Double::equals);
   }
 
   /** Whether a property has the value of a part of an id, which may be any text. */
   boolean isKey(String text, Object stored) {
     try {
-      return isSame(typed(text), stored);
+      // As keys, the two zeros are equal.
+      return isSame(
+          typed(text), stored, (one, other) -> Double.compare(one + 0.0, other + 0.0) == 0);
     } catch (DateTimeException | IllegalArgumentException | ArithmeticException | CannotFollow _) {
       return false;
     }
@@ -119,13 +122,15 @@ final class ColumnValues {
     return isArray ? list(text) : scalar.apply(text);
   }
 
-  private static boolean isSame(Object value, @Nullable Object stored) {
+  private static boolean isSame(
+      Object value, @Nullable Object stored, BiPredicate<Double, Double> areEqual) {
     if (value instanceof List<?> list && stored instanceof List<?> other) {
       return list.size() == other.size()
-          && IntStream.range(0, list.size()).allMatch(i -> isSame(list.get(i), other.get(i)));
+          && IntStream.range(0, list.size())
+              .allMatch(i -> isSame(list.get(i), other.get(i), areEqual));
     }
     return (value instanceof Number number && stored instanceof Double other)
-        ? other.equals(number.doubleValue()) || other == number.doubleValue()
+        ? areEqual.test(number.doubleValue(), other)
         : value.equals(stored);
   }
 
