@@ -76,3 +76,7 @@ Chains have since been [taken through subqueries and hubs](shelves.md).
 - We thought that the head's sieve made a later change cheap. If that sieve has no region, each view on the source is asked, which a tester found: 600,000 verdicts for 530.
   A chain that begins with a value and ends in a hub also read all the hub's edges in every view. Both now break the chain.
 - We copied the table of masks for each new one. A test with 100,000 masks then took 44 s.
+
+## The exact rules in 0.11.0
+
+A hop that reads over a quarter of a label, or over 100,000 vertices, watches those properties on the whole label, and keeps nothing for each vertex. Writes to the others may wake it, and under a policy they always do.

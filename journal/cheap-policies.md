@@ -73,3 +73,19 @@ A proving condition that was not counted as a policy got through, and now has a 
 - A policy with several subqueries under `OR` runs them all for each row.
 - A total over a whole label under a policy that follows edges is still each user's own, unless the query follows those edges too or the policy gives a list of keys.
 - Only a query's first `MATCH` is cut by its policy.
+
+## The exact rules in 0.11.0
+
+The node drops each test of a policy that the query's pattern implies, even if it implies only one side of an `OR`. Consoles share a view if they agree on the claims that the remaining tests read.
+If those differ, they can still share a total or a ranking that the query's first `MATCH` leads to:
+
+| Policy | Query | What is shared |
+| --- | --- | --- |
+| `this.team IN $auth.teams` | `(c:Case {team: $team})` | the whole view, among all who have that team |
+| the same, or a list that the user's edges give | `(c:Case)` | one part for each team |
+| `this.public = true OR this.owner = $auth.sub` | any | the public rows. Each console adds its own |
+| `(this)-[:IN*1..8]->(:Folder)<-[:MAY_SEE]-(:User {id: $auth.sub})` | `(:Folder {id: $id})<-[:IN]-(d:Doc)` | all the folder's rows, among those whose right comes through that folder |
+
+A vertex with no label, or inside a path, needs only one label's policy if that end of the edge's type has only ever had that label. Otherwise the query tries every policy, and reads all their claims.
+
+A ranking can't skip a row before that has passed its policy. If the policy follows edges and the query takes a parameter, the view therefore keeps about 100 bytes for each row that it passes.

@@ -72,3 +72,14 @@ of the graph. It is no faster. These are the best of 16 warm passes, in two or t
 We had expected a third of the time, which a parser written by hand can reach. On Jackson the profile is flat, and the tokens alone take
 that much. We kept the change because a large commit is no longer held as objects, and because its vertices are now told apart by a keyed
 hash, where a client could make their Java hashes collide. Listing names by their bytes too was slower still, so they stay in a map.
+
+## The exact rules in 0.11.0
+
+Peers answer a challenge with an HMAC, so the secret never crosses the network. Under TLS the answer
+also covers the certificate that the peer saw, which defeats a relay without any authority.
+
+However much time for Cypher one subject has just taken, only that subject waits for the share to recover.
+While a subject waits for its own large request, its waiting closes that request's connection only if nothing more has come for 10 s.
+A view that several clients use is not stopped because one of them holds too much memory, and one subject's slow groups don't make a node refuse those of others.
+
+Connections that have shown no token don't count towards a node's limit, and the oldest gives way when file descriptors run out. Each peer port keeps at most 100 that have not proved the secret.

@@ -31,3 +31,13 @@ Each leader starts that at a random reading, so a change of leader shows as an a
 
 Revision time follows a jump ahead gradually. A fixed rate of twice real time would be the simplest bound, but a machine that
 wakes after a night's suspension looks the same as a wrong clock, and would be late for as long again. So the rate doubles each minute.
+
+## A revision's time in 0.11.0
+
+The leader's clock gives way to the voters' median if it is over 10 s from that. If no majority runs and agrees, the clock counts that has kept to the time on which one last agreed.
+A voter that starts learns that time from the others. If no majority has agreed since all voters were last down, the leader goes by most of the clocks
+that run, or else takes the earliest clock that is not behind the newest revision.
+
+Other nodes ask for the revisions that move `timestamp()` by the leader's clock, so their own may be wrong.
+
+A running voter follows a jump ahead gradually: it gains a second in each second, and that rate doubles every minute.

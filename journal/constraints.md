@@ -51,3 +51,8 @@ four rules took 4 to 9.5 s each, one after the other. The p99 from commit to con
 
 `RandomConstraintsTest` sends each commit to a graph without constraints too, where queries say which it breaks, and to a voter that keeps restarting. It caught a copy of a vertex that outlived its step.
 A one-off `SHOW CONSTRAINTS` first gave no rows, since a read without names skips the definitions. Only the watched form had a test.
+
+## The exact rules in 0.11.0
+
+Constraints that are still being added give way first to a limit, the oldest first, and get `overloaded`. So does a `CREATE CONSTRAINT` with no `follows` if its connection commits meanwhile.
+A unique key that includes `id` needs no index. A first label may count towards the limits on indexes and pairs for as long as any vertex has it first.

@@ -111,3 +111,17 @@ Leaving a worker's second runs to a later task, so that more of the earlier comm
 - We first laid premises over a snapshot unchecked. One that linked a vertex which was still pending then gave a false `missing_vertex`. The random test missed that, and the written argument found it.
 - The plan was a linked list whose dead end stayed linked. A node promotes whatever survives one collection, so one dead place kept all later ones alive, and the collector took 76 µs a commit.
 - We meant to treat a plain commit's fate as unknown. Optimistic guards fail often, so the overlay checks them.
+
+## The exact rules in 0.11.0
+
+**Long guards.** If a commit's guards run out of steps, the leader decides them from live views, and holds later commits for about one round trip.
+That is as serializable as the rest, but the cluster decides one such commit at a time, so it suits people's actions rather than a stream. Each view has the limits of a group's member. Views that take over a million steps and over 1 s to follow
+a change give `too_expensive`. That error has an `index` only if the commit has just one guard by query. If a guard reads the clock, the leader first logs an empty revision, whose time the guards and the commit take.
+A `some` or `none` guard that reads `$auth` or runs under policies may check permission for later guards, so their views start only once it holds.
+The leader keeps the parameters of such guards, and the rows of `unchanged` ones, in a sixteenth of its heap's limit. While that is full, further commits that need over 64 KiB of it get `overloaded`.
+
+**Waiting.** The node that took a commit tries it again for up to 5 s while it waits for its share, its views or an index. After that, or if the
+commit has no `follows` and its connection has sent another meanwhile, the answer is `overloaded`, and the clients send it again in order.
+
+Commits of up to 25,000 steps may take as many steps from the cluster's share again as the shorter ones do. A commit that returns over 16,000 bytes takes at least a step for every 16 of them, and may take 130,000 more to return its rows.
+Plain changes before a statement may take a further quarter of the heap. Commits of up to 64 KiB always have 4 MiB of a node's room for waiting commits.

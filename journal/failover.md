@@ -119,3 +119,9 @@ This bears on two figures of [the run of 600 replicas](figures-0.2.0.md#sizes-th
 ## A node that has just started
 
 A node used to be ready within 3 s of the leader. Now it must first have come within a second, and have [warmed up](warm-up.md).
+
+## The exact rules in 0.11.0
+
+A node that is only short of cores sends `node_lag` to a tenth of its clients each second. The clients rest for up to 32 s between tries to leave it.
+A node leaves no more on its way to a client than that received in the last half second, plus 16 KiB, and merges pushes meanwhile.
+If a node has no room for a further group, a client moves only if it has no live group or feed, since those could lose their places.

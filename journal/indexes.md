@@ -96,3 +96,23 @@ It is now one lookup with a segment for each first label. It still reads the who
 
 On 10,000 vertices, a view of an element opens in 0.17 ms of CPU time in place of 1.6, one of a folded prefix in 0.23 in place of 3.6, and one of an edge in 0.09 in place of 14.6. Those are single runs.
 What these indexes add to a write was not measured.
+
+## The exact rules in 0.11.0
+
+The point may be stored, or made of two properties with `point({latitude: t.lat, longitude: t.lon})` or `point({x: t.x, y: t.y})`.
+Areas may cross the date line or cover a pole.
+In a label of over 8,000 vertices, a view of a window looks ahead by half the window's width, and then looks again. With one bound, it
+looks ahead by a second for every 2,000 vertices. Each look takes a revision, even on an idle cluster, but one view takes at most one a second.
+
+An index tells strings apart by their first 128 characters, and numbers to within their last two bits.
+
+Each node builds the indexes that its queries need, while commits go on. The first group that needs one waits for it, and so does a
+one-off read with `=`, `IN` or `search()`. Other reads scan the label, and a second such read has the index built.
+
+An index costs memory, and some time on each write to its property. A node keeps up to 256, and drops one that no query has started from for ten minutes, or for a few seconds if it needs the place.
+It also drops its largest when memory is short, and those to which one commit has made 16 million edits. A running view needs none until it looks more vertices up.
+Queries have a dropped index built again, and scan if there is no room. A name that the graph lacks gets no index.
+
+An index answers only from the revision at which it was built. A join that lacks its index makes a table of the label for that evaluation, if that fits in a quarter of the view's free memory.
+The table takes 8 bytes a vertex for `=` or `IN`, and 12 for a range or an area. It narrows an area by one coordinate only, and strings by their first few characters.
+A view that still costs too much waits for the index, and then starts over at a newer revision.

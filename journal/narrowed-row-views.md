@@ -59,3 +59,8 @@ What the advances save, the sieves spend: each commit has 2.15 verdicts in place
 - **`watchlist` reads all offers of its goods,** since `min()` by a key has no bound. One shared ranking for each market and good would end that. It is one query's shape, so we did not build it.
 - Parsing and rewriting are now 18% of the help desk's opening, and building the copies of hubs about as much.
 - A narrowed view can't have a `DISTINCT` or a total before its ranking, a key that is computed or an edge's, or a policy to test.
+
+## The exact rules in 0.11.0
+
+The operators take a view over for good if it keeps too many vertices or over 128 KiB, fails, returns a whole edge or a path, or is mostly woken in vain. Its groups see only the usual deltas.
+They also run every query that reads the clock, searches for paths, names over eight types in one hop, uses `=~`, `range()` or `replace()`, or shares a part.

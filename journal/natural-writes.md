@@ -67,3 +67,17 @@ move a vertex, and keeping each one's mark, took the serial times of the three w
   A walk now goes only by the id or by the permission itself. So a console's claim of a job still reads all its tenant's jobs. A group that is the whole permission would be safe to walk, and is not built.
 - An index of groups by id read the id of a vertex whose record had yet to be written. The shrunk `RacingLeadersTest` found that. It also fails at its first seed without the test of spans.
 - We broke the overlay's ties by handle, but two layers gave out the same negative ones. The random test missed that, and a script on a real node found it.
+
+## The exact rules in 0.11.0
+
+If the first sort key is a property of the edges that the pattern goes through, or of their far ends, the statement mostly reads just the key of each, and tests only the first few.
+
+With no `ORDER BY`, rows go by their first column, and vertices go by id. So `WHERE s.at < $cutoff WITH s LIMIT 100` reads the label by id until it has 100 rows, or reads the whole range if that is less.
+So each batch takes longer than the last. A commit has 5,000,000 further steps for its first eight such ranges. Passing over a vertex takes one, and one more for each 16 characters of its value.
+
+A flag of the starting vertex, as in `WHERE NOT j.done`, fails if it is no boolean. A further index finds such values, so the statement still stops early. Under a policy it can't, but `j.done = false` does.
+
+`'gpu' IN j.tags`, `any()` and `size()` over a list, `toLower(j.name)` and a labelled neighbour's flag each take a further index too. The statement stops early while no vertex of that label has another type in that property.
+It doesn't under a policy, or if any vertex has the neighbour's label besides its first.
+
+A value that is only too large, such as a text that is too long for its regular expression, fails a statement only in a row that it reads.

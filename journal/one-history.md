@@ -51,3 +51,10 @@ A confirmation waits for the leader's apply thread, so twelve deletions of hubs 
 groups. Answering with the last applied revision would have been quick, but followers may apply an entry before the leader does, so a
 fresh read could then be older than a push already seen. The leader instead says in its heartbeat that it is busy. In a run of 9.4 s of such
 deletions, no group ended, a node was ready throughout, and the only errors were `behind` on fresh reads.
+
+## The exact rules in 0.11.0
+
+The digest doesn't cover indexes. So each voter compares an index with its data before a constraint first relies on it, and then goes on comparing, at about 1,000 vertices or edges a second.
+If an entry is missing, the voter builds the index again.
+
+A voter also compares each replay of its log with what that log led to before, and halts if they differ.

@@ -58,3 +58,32 @@ Nearly all of it was 18 views of people who looked at themselves. Such a search 
 
 A sweep for one target now looks its last edge up directly, and watches only that pair. It also goes no further than the best path so far. That gave 77 µs a commit, in one run on a busy machine.
 A search of its own for cycles would read less still, but only where the steps' tests are the same in both directions, so we didn't build one.
+
+## The exact rules in 0.11.0
+
+A search for the best paths between two known ends spreads from both until they meet. Its view keeps a distance and a watch
+for each vertex passed, which counts as about 70 bytes. Any other search spreads from one end, through all that it can reach if the other isn't
+known, and counts as about 300 bytes a vertex, or 500 if the steps read vertices' properties. A bounded chain of
+which only the ends matter is searched too, if its bounds differ by four or more and its conditions can't fail, so write
+`r.open = true` and not `r.open`.
+
+| Search | A write to what it passed |
+| --- | --- |
+| one path, or all shortest paths, between two known ends | wakes the view only if it is on the path, or adds a step or makes one cheaper. It runs the search again only if it blocks the path, makes it dearer, or may offer one as good |
+| whether one known end reaches another | wakes the view only near the one path that shows it, once there is one |
+| all that one end reaches | repairs only the part that the write cuts off or adds, unless that is large |
+| a path from one end to each other | runs it again if the write may alter any of them |
+| several or all paths, a lower bound above 1, or a cost with an upper bound, unless both ends are known and the cheapest path keeps to that | always runs it again |
+| one whose steps read the clock, a subquery, or more than their own and their ends' properties | always runs it again. Between two known ends, what a condition reads counts only near the path, or where it rejected a step |
+
+`SHORTEST k` takes about one more search for each edge that branches off a path found. A lower bound of `n` takes one for
+each path of `n - 1` edges from the start. Views don't share searches, unless their queries and parameters are the same.
+
+To rule out a negative cost, the first query of each shape scans the edges of its types. The node then follows their changes for all views
+and reads of that shape, until ten minutes after the last search. A cost that only adds, multiplies and divides shares that scan whatever its
+parameters. There is no scan if it is an `abs()` or a `point.distance()`, or if the step has `WHERE r.km >= 0` for each of its terms. A cost that
+subtracts the clock or a subquery's value is the worst case: each view then scans and watches all the edges.
+While some cost is negative, a search that counts only those between its ends reads and watches all that its start can reach.
+
+With or without a bound, an error in those tests counts only on the shortest path between two ends. To find out, a query with a bounded chain runs a second time if it fails in the chain's `MATCH` or before it.
+That run has the usual limits. If it passes one, a statement gets `too_expensive`, while a read or a group gives the first error and says that it is in doubt.

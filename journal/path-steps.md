@@ -44,3 +44,11 @@ That includes closing the last hop on a known end. Its upkeep stayed at 12 to 13
 - A view that returns the path, or passes it through a limit or an aggregation, still builds it.
 - Where only the ends matter, a short chain still keeps a row for each path, to use no edge twice.
 - A bound on a sum, such as `reduce(...) <= $most`, stops no walk.
+
+## The exact rules in 0.11.0
+
+A comparison of neighbours, as in `all(i IN range(0, size(r) - 2) WHERE r[i].at < r[i + 1].at)`, stops a walk from the left, except under a policy.
+
+Between two known ends, a chain of four or more edges is walked from both if that looks cheaper. Under `ORDER BY length(p) LIMIT`, or a lone `min(length(p))`, a chain or a search looks for longer
+paths only while it has too few rows. That needs a ranking outside any subquery, and nothing that can fail between the match and the ranking. Neither applies under a policy.
+The same goes for `CHEAPEST` with `COST r.km`, ranked by `reduce(s = 0, e IN r | s + e.km)`. A view gives that up once any edge of the type has no `km` between 0 and 2,147,483,647.

@@ -30,3 +30,12 @@ A lookup reports when one row has led to 4,096 elements, and again at each fourf
 The view starts over only if the new plan differs and needs no other index. Such plans are shared by the views that met the same
 fan-outs, up to 16 for a shape. `SurpriseTest` has hubs of 40,000 tickets at both ends of one pattern, and each view ends with
 fewer than 100 watches. A view that takes a shared part keeps its plan, though the part may change its own.
+
+## The exact rules in 0.11.0
+
+It doesn't matter in which order a pattern is written, or whether a part of it is in a subquery. If that is cheaper, the plan starts inside
+an `EXISTS`, a pattern in `WHERE`, a `COUNT { } > 0`, an `IN` of a subquery's list or an `OR` of these, with the step `find the ... that ... accepts`.
+For `EXISTS { (doc)-->(folder)<--(group)<--(me) }`, it may match the side of `me` only once, and then says `joined on folder`.
+
+One view may differ from it. If one of its rows reaches over 4,096 edges or vertices, or over 256 costly ones, it is planned again with that count.
+It then starts from the pattern's other end if that is cheaper and needs no new index, or from the label that it sorts by.

@@ -41,3 +41,17 @@ view that has once chosen to re-run would never learn better. We didn't build it
 A view also starts over when a ranking runs out of spare rows (with up to four times as many), when an index
 that it lacked appears, when it watches a whole label of which it now reads little, when it has lost seven eighths
 of a large state, and when its revision has left history.
+
+## The exact rules in 0.11.0
+
+| Evaluation | Steps that it may take |
+| --- | --- |
+| the first | 16 million, and two for each vertex and edge of the graph |
+| a later one | those, its growth since, and the tests of its conditions on the labels and types that it searches, up to 200 million in all |
+| one that only saves testing changes, or follows a pause for `every_ms` or pacing | 200 million, and those tests |
+
+When costly conditions meet a bulk write, the view tests those changes itself, and up to about 4,000 steps of each test don't count.
+A running view that passes a limit is first evaluated once more from nothing, and ends only if that fails too. A ranking's passes with too few candidates count only towards the 200 million.
+If it fails after more than doubling its candidates at once, it is tried again with smaller steps.
+
+Only 50 of any one client's late groups count against other clients, which is too few to close a node.

@@ -59,3 +59,17 @@ had covered it, and the code now drops such a round. `AdmissionTest.aRoundThatAB
 150 rounds of random restarts on old and empty disks stopped the cluster once, claiming a lost majority. A voter reported itself
 caught up as much as 100 ms before its disk said so, and the test emptied the next voter in that time. It now reports only
 afterwards, and 150 rounds pass at three voters and at five.
+
+## The exact rules in 0.11.0
+
+"Every other voter" means those that the longest log names. An old log may be from when the cluster was smaller, so a voter also
+waits for those in its `--voters` whenever a minority of them would be a majority of the log's. Its list may be old too. But
+the voters change only in such ways that one of those it asks knows better. For this, a removed voter
+that is started as a voter again counts towards the minority.
+
+Release 0.7.0 and earlier ones could grow a cluster from one voter. An only voter raises its term with nobody's vote, so its log can't be compared with another. The others therefore don't count its log as
+the longest if they have a later `epoch`. A commit that it makes lets no other voter in, and it votes for nobody.
+A leader also serves no follower that it has not known as a voter, takes no epoch from it, and can't make it set its data aside.
+
+A folder that `recover` or `restore --data` has made takes the `--voters` of its first start. If it starts alone, its cluster has another id than if it starts as one of several. So a copy from before that start can't lead alone under the id of several voters.
+Each copy that starts alone gets an id of its own.

@@ -108,3 +108,41 @@ The worst in round 5, at 26,000 times, is `NOT IN` a list that looks short and i
 - Limits are not pushed into the sides of an `OR`. A sort keeps few rows anyway, and only the outermost lookup can take them from an index.
 - `Split` and `KeyedSplit` are still two. A threshold's gate belongs to a shape, and not to a plan, so one cut for both needs that moved first.
 - A list that is never built is never too large. That is the one result which a rewrite can change, and for a slice of each group it depends on the plan.
+
+## The exact rules in 0.11.0
+
+The rows, their order and any error stay as they are, except that a list which is no longer built can't be too long.
+
+| You write | The node |
+| --- | --- |
+| `$x IS NULL OR f.x = $x`, `coalesce($x, f.x)`, `ORDER BY CASE $by ...`, `f[$name]` | takes out what the parameters have decided, and plans what is left |
+| a `WHERE` after a `WITH`, several `MATCH`es, a `CALL`, an `OPTIONAL MATCH` that is then tested for null | starts from whichever part is cheapest |
+| `g.home = $club OR g.away = $club` | looks each side up by itself |
+| `collect()` that is only unwound or counted, or a long one that is searched with `IN` | builds no list |
+| `head(collect())`, `last(collect())`, `collect()[..3]` | keeps only the first rows of each group |
+| a total beside a page, as in `size(rows), rows[$skip..$skip + 10]` | counts the rows, and ranks them separately |
+| `any()`, `all()` or `none()` with a pattern in its list or its test | matches the pattern once for each row, in place of once for each element |
+| a ranking with an `EXISTS` that few of its vertices pass | starts from the pattern of the `EXISTS` |
+| `(top)<-[:IN*]-(d:Doc)`, while only vertices of one other label have had children | passes only those, and finds the documents by a plain hop |
+| `WHERE n.open` or `NOT n.open`, while `open` has only ever held booleans | makes it a comparison, which can't fail. The first other value has the views start over |
+| `toLower(n.name)` or `$tag IN n.tags`, while the property has only ever held strings or lists | skips it for the rows that a ranking drops, until the first other value |
+| a total, or a hub's property, that is only a grouping key of many rows | attaches it after the rows are grouped |
+| several `OPTIONAL MATCH`es with `count(DISTINCT ...)` | counts each by itself |
+| counts or lists for each row, and then `ORDER BY` a property with a `LIMIT` | works them out only for the rows near the top |
+| `RETURN p {.at, .title} AS page ORDER BY page.at` | ranks by the property, and builds the map only for the rows near the top |
+| a filter that needs an earlier `OPTIONAL MATCH` or count to have found something | starts from that pattern |
+| a ranking of a `UNION`, or with `me.admin OR EXISTS {...}` | starts each side by itself, and keeps only its best rows |
+
+A clause that a policy protects keeps its pattern. Only the choices that its parameters make, such as blank filters, are taken out.
+
+These forms are cheap as they stand:
+
+| Query | Why |
+| --- | --- |
+| `count()`, `COUNT` or `EXISTS` over one hop that reads no property | the edges are counted in bulk, if that end of their type has only ever had one label or the pattern names none |
+| `ORDER BY ... LIMIT` on a key that the last hop's edge settles | a path beyond the ranking is dropped before its last vertex is fetched |
+| `MATCH p = ()-[:ON]->() RETURN p LIMIT 25`, or the same for its edge or its ends | it reads all vertices and such edges to open, but keeps only the first |
+| `EXISTS` in a one-off read | it stops at the first match, unless something in it could fail the query |
+| `l.due < timestamp()`, `l.due < datetime() - duration('PT1H')`, `duration.inSeconds(l.since, datetime()).minutes > 10` | the comparison is scheduled for the moment at which it changes |
+| `(timestamp() - l.since) / 60000`, or such a value under `floor`, `ceil`, `round` or `toInteger` | the value is computed again when it changes |
+| `date()`, `datetime().hour`, `datetime.truncate('day')`, `duration.inDays(l.since, datetime())` | the value is computed again when it changes, and at midnight |

@@ -53,3 +53,13 @@ A match that would scan takes in the next matches and filters. The scan stays th
 ## What is left
 
 A count with a condition lists its edges. A vertex with no label, or one named by `elementId`, is not looked up. A rival that needs over 2,048 steps for a row can't take the lead. Under a permission only the written plan runs, because the barrier fixes its order.
+
+## The exact rules in 0.11.0
+
+A pattern is planned from its text alone, and follows edges in the order written. It starts from the first of these that it has: a label and an `id`, a label's property with `=` or `IN`,
+an `id` in any label, a range of its first labelled vertex, or a scan of that label.
+If a match proves costly, the leader also tries it from the pattern's other known vertices and look-ups, and keeps to the cheapest. Such a plan wins if it takes up to about a fifth of the commit's steps. It doesn't do so under a policy.
+A `MATCH` that would scan is also tried from a look-up in the `MATCH` or `WHERE` right after it.
+A count doesn't list a busy vertex's edges if they have one direction and it tests nothing but their type, or a label that all their far ends have always had first.
+
+A second label is looked up by `id` like a first. Without one, the pattern scans each first label that it has gone with.

@@ -138,3 +138,15 @@ The case of over 65,536 watches now makes the same comparison, for all the key's
 | No limit of work for a view that starts over | not built. A commit that makes a thousand views run away would fill the slow lane for hours |
 | Always start over at the group's open cut | not built. A view that waited long in line would have all that time to catch up with |
 | Look at a key again each time its events double | tried. It wasted up to half the work, so the step is now a half more |
+
+## The exact rules in 0.11.0
+
+A step's conditions are tested on each change before its view is woken. So a write that stays outside a range, short of a
+threshold or far below the top of a ranking costs no advance. The same holds for a write that leaves a calculation such as
+`toInteger(t.x / 100)` as it was, if the calculation reads one vertex or edge.
+
+A view of up to 256 rows may round, compare or rank what it computes from vertices' busy numbers, as in `round(avg(t.plays) / 1000)` or `t.plays > a.plays / 10`. Once it has often been woken in vain, it
+starts over and works out how far each number may move before a row can change. That takes about 500 bytes for each number.
+
+If a number or a time that a step compares with changes, as the marker does in `WHERE p.at > m.seen`, the view reads only what lies between the old value and the new one.
+That needs a range of a label, or a vertex with over 1,024 edges. No later step may read the value.

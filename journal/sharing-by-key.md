@@ -45,3 +45,21 @@ A part first sought its vertex by label and id, which also finds a vertex that h
 The general random tests seldom moved a view between parts while those were behind. A reading of the scheduler found that such a
 view took the part's older revision for its own, and so kept a row whose edge had come and gone. `RandomSharingTest` was written
 for that, and failed on 46 of 300 seeds before the repairs. It also found that a part's sum of no values had two forms.
+
+## The exact rules in 0.11.0
+
+A `CALL`, `COUNT`, `EXISTS` or `COLLECT` that ranks or counts what lies behind such a vertex is shared in the same way. So is a subquery or a pattern that reads nothing of the row before it.
+A ranking is shared if the user's own tests come after its `LIMIT`, in later clauses. One by a count or a total is also shared if they come before, while they reject under half of its first rows. A view that only rounds, compares or sorts by shared totals is woken only when one comes near changing its rows, if it takes at most 512 shared rows. Nothing that reads the clock is shared.
+Users who each have one team also share a total or a ranking of their teammates, as in `(me)-[:MEMBER]->(t)<-[:MEMBER]-(other)`, unless a policy hides part of that pattern.
+
+Views also share what follows from a common value, as in `(j:Job {field: me.field})`. One query shares up to three totals in turn.
+Views also share each hub's first rows for `collect()[..3]`, `head(collect())`, a lone `min()` or `max()`, or a `CALL` that ends with `LIMIT`. The groups may span hubs, and each user may leave rows out with `<>` or `NOT` of a pattern.
+A view that leaves out more than four of a hub's first rows, or 16 of a large hub's, goes back to its own plan.
+
+If a query aggregates without starting from an id or reading the clock, and then goes on with values of its own,
+the part up to the aggregation is computed once for all such views. If the next thing is a comparison such as
+`WHERE worth > $least`, a change wakes only the views whose threshold it concerns, unless the comparison has to wait for a policy.
+
+If a shared part is too expensive, its views are evaluated again without it: one at a time until one has a result, and then four at a time.
+Once three have failed that way too, those that have not tried end with `overloaded`, and the clients subscribe again. If that recurs within ten minutes, they end with `too_expensive`.
+Every 16 results allow one more failure, and a value that is too large doesn't count as one.

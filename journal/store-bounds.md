@@ -127,3 +127,8 @@ the next entry would run another. Accepted commits aren't charged: a delete has 
 - Slots and the hash index never shrink.
 - A guard that searches a hub and holds has no share. Nor has the decoding of a very long list that a guard or a query reads.
 - A block that drops over 16,384 names and makes new ones can leave nothing to read until it ends.
+
+## The exact rules in 0.11.0
+
+A `replace` counts 64 bytes towards the limit on overwritten properties for each of the vertex's labels past the 256th. Towards the 16 MiB of a commit's names, each added or removed label counts together with its vertex's first label.
+Refused commits may remove 2,500,000 edges before their rate is limited. Guards may search 1,000,000, or twice as many if their commits apply, and a commit's first search is never refused short of the limit for one commit.

@@ -122,7 +122,7 @@ def result_of(member: Message) -> Rows | AbreastError:
 
 
 def _digested(value: object) -> Iterator[bytes]:
-    """The bytes that stand for a wrapped value in a digest, as docs/transactions.md lists them."""
+    """The bytes that stand for a wrapped value in a digest, as docs/protocol.md lists them."""
     match value:
         case None:
             yield b"n"
