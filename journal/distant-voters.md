@@ -5,7 +5,7 @@ Simply allowing more would shrink the batches of a nearby cluster, whose cost fo
 past the second are 4 ms apart, and only while under 2 MiB is in flight. A cluster that commits within 4 ms never uses them. The
 price is that a follower which catches up may have eight large entries on their way to it, in place of four.
 
-The load was that in [sizing](../docs/sizing.md#across-sites), at 10,000 commits/s. The leader's site differed between runs, so the
+The load was that in [the figures for sizing](rules-behind-the-manual.md#figures-that-sizing-no-longer-gives), at 10,000 commits/s. The leader's site differed between runs, so the
 figures are `ack_ms` p50 less the round trips between the bench, its node and the leader.
 
 | entries in flight | a commit, ms | peak commits/s |
