@@ -75,6 +75,8 @@ Commits with `follows`, such as those of the client libraries, always wait.
 
 ## Shedding and placing consoles
 
+A node first paces its costliest groups, whose pauses don't count here.
+
 | For most of its groups | The node then |
 | --- | --- |
 | pushes have been 1 s late for 3 s, or 250 ms late while its cores are 90% busy | refuses new groups with `overloaded`, names the nodes that have room, and logs a warning |
@@ -132,6 +134,8 @@ within half of `deadlock_timeout`, which must be the same for all sessions. It t
 and it then names the table that it waits for. A copy starts over if a table's large values stay locked for half a minute.
 The follower publishes its tables under a name that begins with `abreast draft` until all are in, and its next start drops a draft that was left behind.
 
+A user's edge with no key may have the type and the end labels of the follower's:
+
 | Your edge has no key, and | What happens |
 | --- | --- |
 | a foreign key or a row of a join table comes to join the same vertices | it is the same edge, and is the follower's from then on |
@@ -139,7 +143,7 @@ The follower publishes its tables under a name that begins with `abreast draft` 
 | those columns are not properties | the row's next update stops the follower until you have removed your edge |
 | its join table is truncated | the follower stops until you have removed your edge |
 
-PostgreSQL does not report changes of schema, so the follower checks the catalog before each of its commits. No transaction applies with or after a change from the table above. To know that the database still has
+PostgreSQL does not report changes of schema, so the follower checks the catalog before each of its commits. No transaction applies with or after a change that stops it. To know that the database still has
 the graph's history, the follower keeps its slot one transaction behind, and reads that transaction again each time that it connects.
 
 - Where the catalog leaves a doubt about a partition, the follower compares rows, and applies nothing meanwhile. A migration of that table waits for it, as for any reader. It counts the rows of a new partition
@@ -181,6 +185,8 @@ Other lines, such as those with `add` or guards, are not safe to repeat:
   Cypher and `unlink` count as changing any. It first waits for as long as the earlier import makes progress, and five seconds more.
 
 In a full graph, an import may pass the limit by 256 KiB to keep its place. A bulk update's first commit must free the room for its bookmark, and takes up to 1,000 vertices to do so.
+
+The commands of 0.9.3 keep their places in vertices, and the later ones meet them as follows:
 
 - A new import or restore waits until every earlier one has ended, or has stood still for five seconds. It then turns their `_Import` vertices into jobs, so finish those loads with the new command.
 - An earlier import is refused while a job closes the graph, or has lines that are not safe to repeat. The label `_Import` is reserved for that.
