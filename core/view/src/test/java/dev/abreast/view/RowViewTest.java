@@ -54,7 +54,7 @@ final class RowViewTest {
       strings = {
         LIST,
         UNBOUNDED + " LIMIT 5",
-        MINE + "RETURN l.id % 50 AS k, sum(l.kg * d.fee), max(l.kg)",
+        MINE + "WHERE l.id < 320 RETURN l.id % 50 AS k, sum(l.kg * d.fee), max(l.kg)",
         MINE + "WITH l, max(d.fee) AS fee RETURN l.kg + fee AS cost ORDER BY cost"
       })
   void aWriteCostsAboutOneDriverAndItsGroup(String query) {
@@ -70,6 +70,7 @@ final class RowViewTest {
 
   @Test
   void aTotalThatOnlyTheTailReadsChangesWithNoOtherDriverRead() {
+    write("MATCH (l:Load) WHERE 264 <= l.id < 400 DETACH DELETE l");
     Watched watched =
         watch(
             MINE
@@ -80,6 +81,26 @@ final class RowViewTest {
     check(watched);
     assertThat(isHandedOver(watched)).isFalse();
     assertThat(watched.view.work() - first).isLessThan(first / 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"RETURN sum(l.kg)", "WHERE l.id < 320 RETURN count(DISTINCT d), max(l.kg)"})
+  void aLargeGroupIsNotAddedUpAgainForEachWrite(String totals) {
+    Watched watched = watch(MINE + totals);
+    long first = watched.view.work();
+    write("MATCH (l:Load {id: 207}) SET l.kg = 1000000");
+    check(watched);
+    assertThat(watched.view.work() - first).isLessThan(LOADS / 4);
+  }
+
+  @Test
+  void manySmallGroupsGoToTheOperatorsOnceTheyHaveManyRowsInAll() {
+    Watched watched = watch(MINE + "WHERE l.id < 210 OR l.id > 9999 RETURN d.name, sum(l.kg)");
+    assertThat(isHandedOver(watched)).isFalse();
+    addLoads(1, 10_000, 150);
+    check(watched);
+    assertThat(isHandedOver(watched)).isTrue();
   }
 
   @Test

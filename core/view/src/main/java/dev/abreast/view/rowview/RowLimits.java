@@ -21,6 +21,8 @@ record RowLimits(
   private static final int UNIT_WORK_A_DRIVER = 2;
   private static final int WORK_A_DRIVER = 64;
   private static final int BYTES_A_DRIVER = 256;
+  private static final int DRIVERS_A_GROUP_ROW = 8;
+  private static final int LEAST_GROUP_ROWS = 4;
 
   /** So that a few drivers can be tried at all. */
   private static final int LEAST_UNIT_WORK = 32;
@@ -36,6 +38,19 @@ record RowLimits(
         limits.rows(),
         tuning.spareRows(),
         tuning.hubEdges());
+  }
+
+  /**
+   * The rows of one group of the tail. Each change of a row has its whole group added up again,
+   * where the operators add and take back that row alone.
+   */
+  int groupRows() {
+    return Math.max(LEAST_GROUP_ROWS, drivers / DRIVERS_A_GROUP_ROW);
+  }
+
+  /** The rows of all its groups, which each change goes through and copies. */
+  int tailRows() {
+    return 2 * groupRows();
   }
 
   /** How many drivers a narrowed view may rank when it starts over. */

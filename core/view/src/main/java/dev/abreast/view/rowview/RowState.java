@@ -385,6 +385,7 @@ public final class RowState extends RowWatches {
     int[] places = new int[order.length];
     Arrays.fill(places, inputs.size());
     inputs = inputs.size() == 0 ? fresh : inputs.edit(gone, fresh, order, places);
+    HandOver.unless(inputs.size() <= plan.limits.tailRows(), "many rows to add up");
   }
 
   private void runTail(RowFrame frame, Progress advance) {
@@ -413,6 +414,7 @@ public final class RowState extends RowWatches {
       for (; at < members.size() && members.getLong(at) >> Integer.SIZE == group; at++) {
         chosen.add((int) members.getLong(at));
       }
+      HandOver.unless(chosen.size() <= plan.limits.groupRows(), "a large group");
       frame.run(tail, group, plan.limits.work() - advance.work - frame.work);
     }
     replaceSorted(groups, frame.rows.take(), advance);
