@@ -107,3 +107,14 @@ A voter on two cores of a crowded machine had 1,250 consoles of the control room
 
 A refusal still costs its decoding. With four nodes on three cores the socket threads could not keep up with a threefold surge, and the ack p99 was 3.5 s.
 A surge that begins while a client's own window is already full can't be seen, and waits. This has not run at full size.
+
+## Why commits with `follows` still wait
+
+We looked for a small change that would refuse a surge from the client libraries, and found no safe one.
+
+| Option | Why not |
+| --- | --- |
+| The node refuses them when the window is full | The libraries send a refused commit again, in order, until its timeout. The queue would only move into the client, and each refusal wastes all the attempts behind it |
+| The library fails a new commit at once while its oldest has waited for seconds | That keeps order and exactly-once. But the line looks the same after an election, and under a loader with a large window, whose programs rely on waiting |
+
+Only the program knows whether a commit is better late or not at all. The libraries refuse the 100,001st open request, and give a commit up after its timeout.

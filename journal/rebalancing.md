@@ -51,3 +51,24 @@ Three voters, two replicas and 600 JavaScript consoles shared four cores of a cr
 
 - The first version moved consoles between nodes that were all overloaded. A console that has moved is the newest on its node, and so the first to be shed. `CrowdsTest` caught it. No console now moves to a node that is 90% busy, and the newest move first.
 - A move still ends with a gap of about 60 ms, since the client hangs up and resumes on a new connection.
+
+## A move needs a clear gain
+
+Among [481 machines](a-thousand-nodes.md), 200 to 300 consoles moved in every second. And on one machine with full cores, [14,185 moved](month-of-failures.md) within 14 s to a node that had come back.
+
+We added drifting speeds to the model: each of 100 nodes has 200 consoles, and its speed wanders by 30% over about a minute. It moved 45 consoles a second, which for 481 nodes is about what we had seen.
+Shares follow each change of speed, so some node is always a fifth off. The table has moves a second, and the mean number of consoles on nodes that are over 95% busy.
+
+| A node gives consoles | No drift | 15% | 30% |
+| --- | --- | --- | --- |
+| whenever it or another is a fifth off its share, as in 0.11.0 | 0.9, 0 | 14, 1 | 45, 291 |
+| if it is 70% busy and the other 15 points less, or the other is short by cores too | 1.1, 0 | 10, 0 | 32, 224 |
+| the same with 85% and 25 points | 0, 0 | 5, 13 | 22, 411 |
+| **that, and a node that was so busy is not filled up for five minutes** | 0, 0 | 3.6, 13 | 15, 475 |
+| never | 0, 0 | 0, 203 | 0, 1,300 |
+
+So it now rests among nodes whose speeds only differ. Where they drift, a third of the moves remain, and those take consoles off nodes that have just become full. The price is that a few more consoles meet such a node first. **All of this is a model.**
+
+On the shared machine the cause was another. A node counts the time of other programs for no more than its own, so an empty node on full cores looked mostly idle, and could take about 1,000 consoles a second.
+Offers now also carry the use of the cores by all programs, in a byte that was spare, which older nodes pass on as zero. It caps the intake, down to two consoles a second for each core. Consoles that leave a late node are exempt.
+No console moves to a node that has itself been late for more than one short stall.

@@ -62,8 +62,8 @@ final class EffortMeter {
     // The compiler's time includes its waits for a core.
     double passing = to.starting - from.starting + compiling / 2.0;
     double lasting = Math.max(LEAST_LASTING_SHARE, 1 - passing / Math.max(1, to.own - from.own));
-    boolean isCrowded = Math.max(own, taken) > Room.Effort.CROWDED;
-    return new Room.Effort(busy, busy * lasting, compiling > COLD_SHARE * elapsed, isCrowded);
+    return new Room.Effort(
+        busy, busy * lasting, compiling > COLD_SHARE * elapsed, Math.clamp(taken, busy, 1));
   }
 
   private Reading read() {

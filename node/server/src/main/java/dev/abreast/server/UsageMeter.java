@@ -27,7 +27,11 @@ final class UsageMeter {
 
   private static final int LEAST_SLOWED = 2;
 
+  /** A node that has been strained says so for five minutes, in which it is not filled up again. */
+  private static final int STRAIN_PERIODS = 600;
+
   private long slowedBefore;
+  private int periodsSinceStrain = STRAIN_PERIODS;
   private int ticks;
   private boolean wasLate;
   private double lasting;
@@ -54,7 +58,15 @@ final class UsageMeter {
     lasting += (effort.lasting() - lasting) / BUSY_PERIODS;
     lateness += (wasLate ? Usage.TOO_LATE / TOO_MANY_LATE : 0) - lateness / LATE_PERIODS;
     lateness = Math.min(100, lateness);
-    latest = new Usage((int) (100 * effort.busy()), (int) (100 * lasting), (int) lateness);
+    boolean isStrained = lasting >= Usage.STRAINED && connections > 0;
+    periodsSinceStrain = isStrained ? 0 : Math.min(STRAIN_PERIODS, periodsSinceStrain + 1);
+    latest =
+        new Usage(
+            (int) (100 * effort.busy()),
+            (int) (100 * lasting),
+            (int) lateness,
+            (int) (100 * effort.taken()),
+            periodsSinceStrain < STRAIN_PERIODS);
     ticks = 0;
     wasLate = false;
   }

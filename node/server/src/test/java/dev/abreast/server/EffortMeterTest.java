@@ -17,18 +17,18 @@ class EffortMeterTest {
 
   @Test
   void aNodeThatDoesLittleOnACrowdedMachineIsNotBusy() {
-    assertThat(onTwoCores(25, 0, 0)).isEqualTo(new Effort(0.25, 0.25, false, true));
+    assertThat(onTwoCores(25, 0, 0)).isEqualTo(new Effort(0.25, 0.25, false, 1));
   }
 
   @Test
   void aQuotaIsUsedUpThoughTheMachineHasIdleCores() {
-    assertThat(onTwoCores(200, 3000, 50)).isEqualTo(new Effort(1, 0.875, true, true));
+    assertThat(onTwoCores(200, 3000, 50)).isEqualTo(new Effort(1, 0.875, true, 1));
   }
 
   @Test
   void firstEvaluationsKeepANodeBusyButDoNotLast() {
     assertThat(EffortMeter.between(START, new Reading(100, 200, 0, 0, 100), 2))
-        .isEqualTo(new Effort(1, 0.5, false, true));
+        .isEqualTo(new Effort(1, 0.5, false, 1));
   }
 
   private static Effort onTwoCores(long own, long idle, long compiling) {

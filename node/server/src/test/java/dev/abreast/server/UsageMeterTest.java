@@ -38,7 +38,16 @@ class UsageMeterTest {
   @Test
   void aBurstOfWorkShowsAtOnceButBarelyLasts() {
     tick(10, 1, 0);
-    assertThat(meter.latest()).isEqualTo(new Usage(100, 9, 0));
+    assertThat(meter.latest()).isEqualTo(new Usage(100, 9, 0, 100, false));
+  }
+
+  @Test
+  void aLastingStrainIsRememberedForSomeMinutes() {
+    tick(300, 1, 0);
+    tick(2000, 0.2, 0);
+    assertThat(meter.latest().wasStrained()).isTrue();
+    tick(1100, 0.2, 0);
+    assertThat(meter.latest().wasStrained()).isFalse();
   }
 
   private void tick(int times, double busy, long lagMillis) {

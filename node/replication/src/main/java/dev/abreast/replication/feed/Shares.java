@@ -9,6 +9,9 @@ import java.util.List;
  * Divides the consoles of a cluster, or of a zone, among its nodes by their spare CPU, and says how
  * they get there. Every node works this out alike from the leader's summary, so the moves of all
  * nodes together bring a node no more than it lacks or can take. It is immutable.
+ *
+ * <p>Shares follow each change in a machine's speed, and a move costs a first evaluation. So being
+ * off its share is not enough: a node must also need relief, or have never been filled.
  */
 final class Shares {
   /** Nodes that are less busy than this count as idle, so that noise moves nobody. */
@@ -33,6 +36,12 @@ final class Shares {
 
   private static final double URGENT_SECONDS = 1;
 
+  /** A strained node's consoles gain only on a node that is less busy by this much. */
+  private static final double CLEAR_GAP = 0.25;
+
+  /** Nodes whose use of their cores differs by less are equally busy. */
+  private static final double NOISE = 0.05;
+
   /** No console moves to a node that is this busy, where it would be the first to be shed. */
   private static final double TOO_BUSY = 0.9;
 
@@ -40,25 +49,72 @@ final class Shares {
   private static final double INTAKE_A_CORE = 100;
 
   /**
+   * Cores that others use never count as busier than this, so an empty node on a full machine still
+   * fills, at two consoles a second for each core.
+   */
+  private static final double MOST_TAKEN = 0.88;
+
+  /**
    * One node.
    *
    * @param weight its spare cores, or 0 if it should have no consoles
    * @param share how many consoles that entitles it to
-   * @param intake how many consoles a second it can take from other nodes
+   * @param shareByCores the same, if all nodes were equally busy
+   * @param busy its lasting use of its cores, from 0 to 1
    * @param isLate whether it keeps making consoles stale, while the typical node doesn't
    */
   record Node(
-      Offer offer, double cores, double weight, double share, double intake, boolean isLate) {
+      Offer offer,
+      double cores,
+      double weight,
+      double share,
+      double shareByCores,
+      double busy,
+      boolean leads,
+      boolean isLate) {
     double surplus() {
       return offer.consoles() - share;
     }
 
-    private boolean isOffItsShare() {
-      return isLate || Math.abs(surplus()) > Math.max(TOLERANCE * share, TOLERATED_CONSOLES);
+    /** Whether its consoles, or the commits that wait for it, would gain if it had fewer. */
+    private boolean needsRelief() {
+      return isLate || (surplus() > tolerance() && (leads || busy >= Usage.STRAINED));
+    }
+
+    /**
+     * Whether it is short of consoles, as after a start, and not because it had to give them up.
+     */
+    private boolean needsFilling() {
+      return -surplus() > tolerance()
+          && offer.consoles() < (1 - TOLERANCE) * shareByCores
+          && !offer.usage().wasStrained();
+    }
+
+    private double tolerance() {
+      return Math.max(TOLERANCE * share, TOLERATED_CONSOLES);
+    }
+
+    private boolean gainsByGivingTo(Node target) {
+      return (needsRelief() && (isLate || leads || target.busy <= busy - CLEAR_GAP))
+          || (target.needsFilling() && target.busy <= Math.max(IDLE, busy) + NOISE);
     }
 
     private double givesPerSecond() {
       return Math.max(0, surplus()) / (isLate ? URGENT_SECONDS : SETTLING_SECONDS);
+    }
+
+    /**
+     * How many consoles a second it can take from other nodes. Only consoles that are stale may
+     * take time from other programs on its cores, which may be nodes too.
+     */
+    private double intake(boolean isUrgent) {
+      Usage usage = offer.usage();
+      if (usage.lateness() > Usage.TOO_LATE / 2) {
+        return 0;
+      }
+      double own = usage.isKnown() ? usage.busy() / 100.0 : 0;
+      double used = isUrgent ? own : Math.max(own, Math.min(usage.taken() / 100.0, MOST_TAKEN));
+      return INTAKE_A_CORE * cores * Math.max(0, TOO_BUSY - used);
     }
   }
 
@@ -71,22 +127,22 @@ final class Shares {
     boolean isMeasured = offers.stream().allMatch(offer -> offer.usage().isKnown());
     List<Node> weighed = new ArrayList<>();
     for (Offer offer : offers) {
-      Usage usage = isMeasured ? offer.usage() : new Usage(0, 0, offer.usage().lateness());
+      Usage usage = offer.usage();
       double cores = offer.cores() > 0 ? offer.cores() : usualCores;
       boolean leads = isMeasured && offer.url().equals(leaderUrl);
-      double busy = usage.lasting() / 100.0 * (leads ? LEADER_FACTOR : 1);
-      double spare = LEAST_SPARE + Math.clamp(1 - busy, 0, 1 - IDLE);
+      double busy = isMeasured ? usage.lasting() / 100.0 : 0;
+      double spare = LEAST_SPARE + Math.clamp(1 - busy * (leads ? LEADER_FACTOR : 1), 0, 1 - IDLE);
       // One stall costs a node nothing. Its share starts to fall halfway to being too late.
       double health =
           Math.clamp(2 - 2.0 * (usage.lateness() - usualLateness) / Usage.TOO_LATE, 0, 1);
       boolean isSpared = leads && cores <= SPARED_LEADER * usualCores * offers.size();
-      double intake = INTAKE_A_CORE * cores * Math.max(0, TOO_BUSY - usage.busy() / 100.0);
-      weighed.add(
-          new Node(offer, cores, isSpared ? 0 : cores * spare * health, 0, intake, health == 0));
+      double weight = isSpared ? 0 : cores * spare * health;
+      weighed.add(new Node(offer, cores, weight, 0, 0, busy, leads, health == 0));
     }
     double weights = weighed.stream().mapToDouble(Node::weight).sum();
-    double consolesAWeight =
-        weights == 0 ? 0 : offers.stream().mapToDouble(Offer::consoles).sum() / weights;
+    double consoles = offers.stream().mapToDouble(Offer::consoles).sum();
+    double consolesAWeight = weights == 0 ? 0 : consoles / weights;
+    double consolesACore = consoles / weighed.stream().mapToDouble(Node::cores).sum();
     nodes =
         weighed.stream()
             .map(it ->
@@ -95,7 +151,9 @@ final class Shares {
                     it.cores,
                     it.weight,
                     it.weight * consolesAWeight,
-                    it.intake,
+                    it.cores * consolesACore,
+                    it.busy,
+                    it.leads,
                     it.isLate))
             .toList();
   }
@@ -105,7 +163,7 @@ final class Shares {
     return nodes.stream().anyMatch(node -> node.weight > 0);
   }
 
-  /** Each node with a surplus gives to each that lacks consoles, in proportion to both. */
+  /** A node with a surplus gives to those that lack consoles, in proportion to both. */
   Outflow outflowOf(String url) {
     Node own = nodes.stream().filter(it -> it.offer.url().equals(url)).findAny().orElse(null);
     if (own == null || own.surplus() <= 0) {
@@ -113,13 +171,14 @@ final class Shares {
     }
     double lacked = nodes.stream().mapToDouble(node -> Math.max(0, -node.surplus())).sum();
     double givenByAll = nodes.stream().mapToDouble(Node::givesPerSecond).sum();
-    double givenByOutliers =
-        nodes.stream().filter(Node::isOffItsShare).mapToDouble(Node::givesPerSecond).sum();
+    double givenForRelief =
+        nodes.stream().filter(Node::needsRelief).mapToDouble(Node::givesPerSecond).sum();
     List<Outflow.Target> flows = new ArrayList<>();
     for (Node node : nodes) {
-      if (node.surplus() < 0 && node.intake > 0 && (own.isOffItsShare() || node.isOffItsShare())) {
-        double given = node.isOffItsShare() ? givenByAll : givenByOutliers;
-        double taken = Math.min(node.intake, given * -node.surplus() / lacked);
+      double intake = node.intake(own.isLate);
+      if (node.surplus() < 0 && intake > 0 && own.gainsByGivingTo(node)) {
+        double given = node.needsFilling() ? givenByAll : givenForRelief;
+        double taken = Math.min(intake, given * -node.surplus() / lacked);
         flows.add(new Outflow.Target(node.offer.url(), taken * own.givesPerSecond() / given));
       }
     }

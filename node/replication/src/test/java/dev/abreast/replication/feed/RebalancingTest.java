@@ -20,10 +20,12 @@ class RebalancingTest {
 
   private final class Machine {
     final String url = "" + machines.size();
-    final double slowness;
+    double slowness;
     int consoles;
     int lateness;
     int mostArrivals;
+    int taken;
+    boolean wasStrained;
     double lasting;
 
     Machine(int consoles, double slowness) {
@@ -41,7 +43,8 @@ class RebalancingTest {
     Offer offer() {
       double now = Math.clamp(busy() + 0.1 * random.nextGaussian(), 0, 1);
       lasting += (now - lasting) / 20;
-      var usage = new Usage((int) (100 * now), (int) (100 * lasting), lateness);
+      wasStrained |= lasting >= Usage.STRAINED;
+      var usage = new Usage((int) (100 * now), (int) (100 * lasting), lateness, taken, wasStrained);
       return new Offer(url, consoles, 1, 0, "", usage);
     }
   }
@@ -56,12 +59,65 @@ class RebalancingTest {
   }
 
   @Test
+  void nodesWhoseSpeedsDriftMoveFewConsolesAndKeepThemOffTheFullOnes() {
+    IntStream.range(0, 100).forEach(_ -> new Machine(200, 1));
+    double[] drifts = random.doubles(100).map(_ -> 0.3 * random.nextGaussian()).toArray();
+    int moves = 0;
+    long onFullNodes = 0;
+    for (int second = -60; second < 240; second++) {
+      for (int i = 0; i < drifts.length; i++) {
+        drifts[i] += -drifts[i] / 60 + 0.3 * Math.sqrt(2.0 / 60) * random.nextGaussian();
+        machines.get(i).slowness = (1.2 + 1.2 * i / 99) * Math.exp(drifts[i]);
+      }
+      int moved = run(1);
+      if (second >= 0) {
+        moves += moved;
+        onFullNodes +=
+            machines.stream().filter(it -> it.busy() > 0.95).mapToInt(it -> it.consoles).sum();
+      }
+    }
+    // With no moves, 1,300 consoles are on full nodes on average.
+    assertThat(onFullNodes / 240).isLessThan(600);
+    assertThat(moves / 240).isLessThan(20);
+  }
+
+  @Test
   void aNewNodeAmongManyGetsItsShareAndNoCrowd() {
     IntStream.range(0, 100).forEach(_ -> new Machine(1000, 1));
     var added = new Machine(0, 1);
     int moves = run(90);
     assertThat(added.consoles).isBetween(750, 1100).isEqualTo(moves);
     assertThat(added.mostArrivals).isLessThan(70);
+  }
+
+  @Test
+  void nodesOfUnequalSpeedThatAllHaveTimeToSpareMoveNothing() {
+    IntStream.range(0, 100).forEach(i -> new Machine(600, 1 + i / 110.0));
+    assertThat(run(60)).isZero();
+  }
+
+  @Test
+  void aNewNodeOnFullCoresThatItSharesIsFilledSlowlyUnlessConsolesAreStale() {
+    IntStream.range(0, 3).forEach(_ -> new Machine(1000, 1));
+    new Machine(0, 1);
+    machines.forEach(it -> it.taken = 100);
+    assertThat(run(20)).isBetween(20, 60);
+    machines.getFirst().lateness = Usage.TOO_LATE;
+    assertThat(run(10)).isGreaterThan(300);
+  }
+
+  @Test
+  void noConsoleMovesToANodeThatHasLatelyBeenLate() {
+    IntStream.range(0, 3).forEach(_ -> new Machine(1000, 1));
+    new Machine(0, 1);
+    machines.forEach(it -> it.lateness = Usage.TOO_LATE);
+    assertThat(run(20)).isZero();
+  }
+
+  @Test
+  void allOfAUsageIsPassedOn() {
+    var usage = new Usage(100, 99, 98, 100, true);
+    assertThat(Usage.unpack(usage.packed())).isEqualTo(usage);
   }
 
   @Test
