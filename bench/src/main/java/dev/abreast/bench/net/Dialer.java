@@ -38,6 +38,7 @@ public final class Dialer implements AutoCloseable {
   /** When each node last sent a push or an acknowledgement. */
   private final Map<URI, AtomicLong> progressNanos = new ConcurrentHashMap<>();
 
+  private final Map<IoEventLoop, DialQueue> queues = new ConcurrentHashMap<>();
   private final AtomicInteger sockets = new AtomicInteger();
   private final IoEventLoopGroup loops;
   private final SslContext tls;
@@ -93,7 +94,7 @@ public final class Dialer implements AutoCloseable {
         Target.isSecure(url) ? tls.newEngine(ByteBufAllocator.DEFAULT, url.getHost(), port) : null;
     sockets.incrementAndGet();
     var socket = new Socket(loop, engine, upgrade(url), narrow, listener, sockets::decrementAndGet);
-    socket.connect(url.getHost(), port);
+    socket.connect(url.getHost(), port, queues.computeIfAbsent(loop, DialQueue::new));
     return socket;
   }
 

@@ -71,8 +71,9 @@ public final class Socket {
     stream = tls == null ? tcp : tls;
   }
 
-  void connect(String host, int port) {
-    later(() -> tcp.connect(host, port, tls == null ? reader : tls));
+  void connect(String host, int port, DialQueue queue) {
+    TcpStream.Step dial = () -> tcp.connect(host, port, tls == null ? reader : tls);
+    later(() -> queue.add(() -> tcp.attempt(dial)));
   }
 
   /** Queues a message until the next {@link #flush}. The node must have sent its first. */

@@ -138,6 +138,14 @@ public final class ClientPort implements AutoCloseable {
       return;
     }
     SocketThread thread = Objects.requireNonNull(threads.get(channel.eventLoop()));
+    thread.startInTurn(channel, () -> setUp(channel, thread, tls, routes));
+  }
+
+  private void setUp(
+      SocketChannel channel,
+      SocketThread thread,
+      @Nullable Supplier<SslContext> tls,
+      List<Route> routes) {
     ReadControl readControl =
         new ReadControl(channel, backend.traffic().requests, backend.traffic().beginnings, thread);
     Tls records = tls == null ? null : new Tls(tls.get().newEngine(channel.alloc()));

@@ -33,6 +33,8 @@ final class SocketThread implements SessionThread {
   private final IdleTimers timers;
   private final NodeLagNotifier lagNotifier;
   private final Rebalancer rebalancer;
+  private final AcceptQueue<Channel> accepted =
+      new AcceptQueue<>(this::afterReading, System::nanoTime);
   private final CommitCodec codec = new CommitCodec();
   private final Buffers buffers = new Buffers();
   private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
@@ -74,6 +76,23 @@ final class SocketThread implements SessionThread {
   /** The WebSockets that have not been asked to leave, oldest first. */
   SequencedSet<SocketConnection> sockets() {
     return sockets;
+  }
+
+  /** Runs what sets a new connection up, when it is its turn. Until then it is not read. */
+  void startInTurn(Channel channel, Runnable setUp) {
+    Runnable start =
+        () -> {
+          try {
+            setUp.run();
+            channel.config().setAutoRead(true);
+          } catch (RuntimeException | OutOfMemoryError problem) {
+            drop(channel, problem);
+          }
+        };
+    if (!accepted.add(channel, start)) {
+      channel.config().setAutoRead(false);
+      var _ = channel.closeFuture().addListener(_ -> accepted.remove(channel));
+    }
   }
 
   /** For commits that are not large. */
