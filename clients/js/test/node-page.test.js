@@ -40,6 +40,13 @@ test("only the card of a node that is down says that it is not heard from", () =
   expect(saying("heard", [])).toEqual([]);
 });
 
+test("a node that has yet to catch up shows no figure for its lag", () => {
+  const lagOf = (lag_ms) => cards({ ...peer("a", "leader"), lag_ms }, []).at(-1).lines[1];
+
+  expect(lagOf(12)).toBe("revision 1, lag 12 ms");
+  expect(lagOf(365 * 86_400_000 + 12)).toBe("revision 1, lag unknown");
+});
+
 test("a query on one line has no comment, and keeps its texts", () => {
   expect(onOneLine("// it's new\nRETURN 'a//b', /* x */\n  $n;\n")).toBe("RETURN 'a//b', $n");
 });

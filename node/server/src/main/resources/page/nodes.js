@@ -30,6 +30,9 @@ import { count, several } from "./text.js";
 /** The lag at which clients look for another node. */
 const LAGGING_MS = 1500;
 
+/** A node reports a year or more until it has first caught up. */
+const UNKNOWN_LAG_MS = 365 * 86_400_000;
+
 /** @param {Peer} peer */
 export const healthOf = ({ ready, lag_ms }) => (ready && lag_ms < LAGGING_MS ? "well" : "unwell");
 
@@ -143,7 +146,7 @@ export function cardsOf(status, voterNames) {
     health: healthOf(peer),
     lines: [
       `${peer.role}, ${peer.ready ? "ready" : "not ready"}${peer.node === status.node ? " (this node)" : ""}`,
-      `revision ${count(peer.revision)}, lag ${count(peer.lag_ms)} ms`,
+      `revision ${count(peer.revision)}, lag ${peer.lag_ms < UNKNOWN_LAG_MS ? `${count(peer.lag_ms)} ms` : "unknown"}`,
       `${several(peer.consoles, "console")}, ${several(peer.groups, "group")}`,
     ],
   }));

@@ -69,7 +69,17 @@ class OperatorTest extends InShell {
 
     assertThat(json(http(port, "/v1/status", null).body()).path("vertices").isNumber()).isFalse();
     assertThat(shell.abreast("status", url).awaitOutput("size is unknown").out())
-        .doesNotContain("vertices");
+        .doesNotContain("vertices")
+        .containsPattern(" NO +- +- ");
+  }
+
+  @Test
+  void aNodeWhoseJvmCannotStartSaysWhy() throws Exception {
+    Program node =
+        shell.start("bash", "-c", "ulimit -v 500000; exec \"$0\" node --data d", Shell.LAUNCHER);
+
+    assertThat(node.exitCode()).isEqualTo(1);
+    assertThat(node.err()).contains("initialization of VM", "java could not start");
   }
 
   @Test

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * our own. So a node with another history is never ready, live or fresh, whatever its revision.
  */
 final class FreshnessCheck {
-  private static final long NEVER = 365 * 86_400_000L * Timing.MILLISECOND;
+  private static final long NEVER = NodeStatus.UNKNOWN_LAG_MILLIS * Timing.MILLISECOND;
   private static final long URGENT_GAP = 500 * Timing.MICROSECOND;
 
   /** However large its subtree, a node asks for lag's sake at most 40 times a second. */

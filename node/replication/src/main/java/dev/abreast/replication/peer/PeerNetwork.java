@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.Security;
 import java.util.LinkedHashSet;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -187,9 +189,17 @@ public final class PeerNetwork implements Executor, AutoCloseable {
             .connect(to)
             .addListener(connected -> {
               if (!connected.isSuccess()) {
-                execute(() -> link.fail(String.valueOf(connected.cause().getMessage())));
+                execute(() -> link.fail(describe(connected.cause())));
               }
             });
+  }
+
+  /** Netty puts the name of its own call before the system's reason, and the address after it. */
+  private static String describe(Throwable failedDial) {
+    String reason = Objects.requireNonNullElse(failedDial.getCause(), failedDial).getMessage();
+    return reason == null
+        ? "it can't be reached"
+        : reason.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "").toLowerCase(Locale.ROOT);
   }
 
   private static ChannelInitializer<SocketChannel> initializer(Consumer<SocketChannel> setUp) {

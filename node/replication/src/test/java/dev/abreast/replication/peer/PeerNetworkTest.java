@@ -175,7 +175,7 @@ class PeerNetworkTest {
   @Test
   void aDialToNobodyIsReportedClosed() throws Exception {
     dial(SECRET, "a", Ports.free());
-    assertThat(events.take()).asString().contains("refused");
+    assertThat(events.take()).isEqualTo("connection refused");
   }
 
   @Test
