@@ -174,7 +174,8 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 
 | Shortcut | It assumes that | Made sure of by |
 | --- | --- | --- |
-| [`CellLoader`](parallel-loading.md) | a cell that comes twice in one file has one value, and an increment ends before its parent begins | `Checkpoint`, which writes only values as of its mark, and the wait at each file's end. `LoadingTest` and `IncrementTest`, also shrunk. It holds at most 24 frames, and a sixteenth of the heap |
+| [`CellLoader`](parallel-loading.md) | a cell that comes twice in one file has one value, and an increment ends before its parent begins | `Checkpoint`, which writes only values as of its mark, and the wait at each file's end. `LoadingTest` and `IncrementTest`, also shrunk. It holds at most 48 frames, and a sixteenth of the heap |
+| [`EntityIndexer`](quick-return.md) | a vertex whose properties and edges' properties all lie in its record needs no other cell | the test of each field before it is opened. `LoadingTest`, and the shrunk tests, where most fields spill. It keeps a bit for each cell |
 | `HashIndex.Filling` | nothing else uses the index meanwhile | the store having no other user yet, and `HashIndexTest`. It keeps 8 bytes for each entry that found no slot |
 
 ## The upgrade file

@@ -2,79 +2,114 @@ package dev.abreast.graph.checkpoint;
 
 import dev.abreast.graph.layout.Entity;
 import dev.abreast.graph.memory.Bytes;
+import dev.abreast.graph.memory.Reservation;
 import dev.abreast.graph.memory.Scale;
+import dev.abreast.graph.store.Store;
 import dev.abreast.graph.version.Cells;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * Stores frames of cells, on any number of threads. They take turns only to claim a batch of cells
- * and allocate its blocks, which touches none of the graph's memory. The first frame to claim a
- * cell gives its value, so all of an increment must be stored before its parent begins.
+ * Stores and indexes frames of cells, on any number of threads. They take turns only to reserve the
+ * blocks of a whole batch. The first frame to claim a cell gives its value, so all of an increment
+ * must be stored before its parent begins.
  */
 final class CellLoader {
   private static final int BATCH = Scale.of(2048, 2);
-  private static final long NO_VALUE = 0;
 
-  private final List<Cells> tables;
+  private final Store store;
+  private final Cells[] tables;
+  private final EntityIndexer entities;
+  private final EntityIndexer writers;
   private final Object allocationLock;
-  private final BitSet[] claimed;
+  private final CellSet[] claimed;
 
-  CellLoader(List<Cells> tables, Object allocationLock) {
-    this.tables = tables;
+  CellLoader(
+      Store store,
+      List<Cells> tables,
+      EntityIndexer entities,
+      EntityIndexer writers,
+      Object allocationLock) {
+    this.store = store;
+    this.tables = tables.toArray(Cells[]::new);
+    this.entities = entities;
+    this.writers = writers;
     this.allocationLock = allocationLock;
-    claimed = tables.stream().map(cells -> new BitSet(cells.limit())).toArray(BitSet[]::new);
+    claimed = tables.stream().map(cells -> new CellSet(cells.limit())).toArray(CellSet[]::new);
   }
 
   void load(Bytes frame) {
     var batch = new Batch();
     while (frame.hasMore()) {
-      batch.read(frame);
+      batch.claim(frame);
+      Runnable preparation;
       synchronized (allocationLock) {
-        batch.claim();
+        batch.allocate();
+        preparation = store.memory.needsPreparingToLoad() ? store.memory.prepare() : () -> {};
       }
+      // In the helpers' queue it would wait behind the very frames that need the pages.
+      preparation.run();
       batch.store(frame);
+      batch.index(frame);
     }
   }
 
+  /** Cells that this thread has claimed, and that have a value. */
   private final class Batch {
-    private final Cells[] cellTables = tables.toArray(Cells[]::new);
+    // Each allocation writes next to the tables' own figures, so these are read only once.
+    private final int[] limits = Arrays.stream(tables).mapToInt(Cells::limit).toArray();
+
+    private final Reservation blocks = store.newReservation();
+    private final EntityIndexer.Worker ofEntities = entities.new Worker();
+    private final EntityIndexer.Worker ofWriters = writers.new Worker();
+    private final long[] valueBytes = new long[tables.length];
     private final long[] cellsAndTables = new long[BATCH];
     private final int[] starts = new int[BATCH];
     private final int[] lengths = new int[BATCH];
-    private final long[] blocks = new long[BATCH];
     private int count;
 
-    void read(Bytes frame) {
-      for (count = 0; count < BATCH && frame.hasMore(); count++) {
+    void claim(Bytes frame) {
+      for (count = 0; count < BATCH && frame.hasMore(); ) {
         cellsAndTables[count] = frame.readVarlong();
+        int table = table(count);
         int from = frame.skipSized();
+        // A replica's increment has no writers, and may add to a voter's checkpoint.
+        boolean isFirst = cell(count) < limits[table] && claimed[table].add(cell(count));
         // A loaded graph has no history, so nobody can ask about what was deleted.
-        boolean hasValue =
-            from < frame.at && (table(count) != Cells.ENTITIES || Entity.isAlive(frame.data[from]));
-        starts[count] = from;
-        lengths[count] = hasValue ? frame.at - from : 0;
+        if (isFirst
+            && from < frame.at
+            && (table != Cells.ENTITIES || Entity.isAlive(frame.data[from]))) {
+          starts[count] = from;
+          lengths[count++] = frame.at - from;
+          valueBytes[table] += frame.at - from;
+          blocks.request(frame.at - from);
+        }
       }
     }
 
-    void claim() {
-      for (int i = 0; i < count; i++) {
-        Cells cells = cellTables[table(i)];
-        blocks[i] = NO_VALUE;
-        // A replica's increment has no writers, and may add to a voter's checkpoint.
-        if (cell(i) < cells.limit() && !claimed[table(i)].get(cell(i))) {
-          claimed[table(i)].set(cell(i));
-          blocks[i] = lengths[i] > 0 ? cells.allocateValue(lengths[i]) : NO_VALUE;
-        }
+    void allocate() {
+      blocks.allocate();
+      for (int table = 0; table < tables.length; table++) {
+        tables[table].countFilled(valueBytes[table]);
+        valueBytes[table] = 0;
       }
     }
 
     void store(Bytes frame) {
       for (int i = 0; i < count; i++) {
-        if (blocks[i] != NO_VALUE) {
-          cellTables[table(i)].fill(cell(i), blocks[i], frame.data, starts[i], lengths[i]);
+        tables[table(i)].fill(cell(i), blocks.take(lengths[i]), frame.data, starts[i], lengths[i]);
+      }
+    }
+
+    void index(Bytes frame) {
+      for (int i = 0; i < count; i++) {
+        if (table(i) != Cells.PARTS) {
+          (table(i) == Cells.ENTITIES ? ofEntities : ofWriters)
+              .add(cell(i), frame.data, starts[i], starts[i] + lengths[i]);
         }
       }
+      ofEntities.flush();
+      ofWriters.flush();
     }
 
     private int table(int i) {

@@ -1,85 +1,86 @@
 package dev.abreast.graph.checkpoint;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
+import java.util.Queue;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The steps of a load, which one thread hands out. Rather than wait for a helper, that thread runs
- * the steps that none has begun, so busy helpers never hold a load up.
+ * The steps of a load, which one thread hands out, and which end in any order. Rather than wait for
+ * a helper, that thread runs the steps that none has begun. So neither busy helpers nor one that
+ * has lost its core hold the others up.
  */
 final class Tasks implements AutoCloseable {
   private final Executor helpers;
   private final int mostUnfinished;
-  private final ArrayDeque<Task> unfinished = new ArrayDeque<>();
+  private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
+
+  /** Each unfinished step holds one permit. */
+  private final Semaphore room;
+
+  private volatile @Nullable Throwable failure;
 
   Tasks(Executor helpers, int mostUnfinished) {
     this.helpers = helpers;
     this.mostUnfinished = mostUnfinished;
+    room = new Semaphore(mostUnfinished);
   }
 
   /** Throws what an earlier step threw. */
   void add(Runnable step) {
-    unfinished.add(new Task(step));
-    helpers.execute(unfinished.getLast());
-    if (unfinished.size() >= mostUnfinished) {
-      finishFirst();
+    if (room.availablePermits() == 0) {
+      runNext();
     }
+    throwAnyFailure();
+    room.acquireUninterruptibly();
+    waiting.add(step);
+    helpers.execute(this::runNext);
   }
 
   void finishAll() {
-    while (!unfinished.isEmpty()) {
-      finishFirst();
+    while (!waiting.isEmpty()) {
+      runNext();
     }
-  }
-
-  private void finishFirst() {
-    for (var next = unfinished.iterator();
-        !unfinished.getFirst().end.isDone() && next.hasNext(); ) {
-      next.next().run();
-    }
-    try {
-      unfinished.remove().end.join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof Error error) {
-        throw error;
-      }
-      throw e;
-    }
+    awaitRunning();
+    throwAnyFailure();
   }
 
   /** Returns once no step is running, or ever will, since none may outlive the store. */
   @Override
   public void close() {
-    for (Task task : unfinished) {
-      if (task.isTaken.getAndSet(true)) {
-        task.end.handle((_, _) -> true).join();
-      }
+    while (waiting.poll() != null) {
+      room.release();
+    }
+    awaitRunning();
+  }
+
+  private void runNext() {
+    Runnable step = waiting.poll();
+    if (step == null) {
+      return;
+    }
+    try {
+      step.run();
+    } catch (RuntimeException | Error e) {
+      failure = e;
+    } finally {
+      room.release();
     }
   }
 
-  /** A step, which the first thread that tries it runs. */
-  private static final class Task implements Runnable {
-    final CompletableFuture<Boolean> end = new CompletableFuture<>();
-    final AtomicBoolean isTaken = new AtomicBoolean();
-    private final Runnable step;
+  private void awaitRunning() {
+    room.acquireUninterruptibly(mostUnfinished);
+    room.release(mostUnfinished);
+  }
 
-    Task(Runnable step) {
-      this.step = step;
-    }
-
-    @Override
-    public void run() {
-      if (!isTaken.getAndSet(true)) {
-        var _ = end.completeAsync(this::runStep, Runnable::run);
-      }
-    }
-
-    private boolean runStep() {
-      step.run();
-      return true;
+  private void throwAnyFailure() {
+    Throwable thrown = failure;
+    if (thrown instanceof Error error) {
+      throw error;
+    } else if (thrown != null) {
+      throw new CompletionException(thrown);
     }
   }
 }

@@ -14,7 +14,7 @@ import java.util.BitSet;
  * <p>The graph's limit counts the bytes of the data, so no length may waste much of its memory.
  */
 public final class Allocator {
-  private static final int STEP_BYTES = 8;
+  static final int STEP_BYTES = 8;
   private static final int MAX_FINE_BYTES = 96;
 
   /** A longer record is mostly edges, and would move with every second one that comes or goes. */
@@ -23,7 +23,7 @@ public final class Allocator {
   private static final int MAX_STEPPED_BYTES = 512;
 
   /** Up to here there are four sizes to each doubling, and from here on eight. */
-  private static final int MAX_SMALL_BYTES = 4096;
+  static final int MAX_SMALL_BYTES = 4096;
 
   /** From here on, every size is a whole number of pages. */
   private static final int MAX_SHARED_BYTES = 8 * PAGE_BYTES;
@@ -68,21 +68,29 @@ public final class Allocator {
 
   /** Takes a size from {@link #sizeFor}, other than 0. */
   public long allocate(int size) {
-    if (isWholePages(size)) {
-      return memory.allocatePages(size / PAGE_BYTES);
-    }
-    int slab = slabsWithRoom[placeOf(size)];
-    if (slab == 0) {
-      slab = addSlab(size);
-    }
-    usedBytes += size;
+    return isWholePages(size) ? memory.allocatePages(size / PAGE_BYTES) : allocateRun(size, 1);
+  }
+
+  /** How many adjacent blocks {@link #allocateRun} could give now, which is at least one. */
+  int longestRun(int size) {
+    int fields = slabWithRoom(size) * FIELDS;
+    return slabs[fields + FIRST_FREE] < 0
+        ? slabs[fields + BLOCKS] - slabs[fields + BLOCKS_IN_USE]
+        : 1;
+  }
+
+  /** The first of so many adjacent blocks, of a size that has slabs. */
+  long allocateRun(int size, int count) {
+    int slab = slabWithRoom(size);
+    usedBytes += (long) count * size;
     int fields = slab * FIELDS;
     // Each freed block holds the next free offset. The list ends in the complement of the offset at
     // which the slab's never-used blocks start, so that a new slab needs no preparing.
     int free = slabs[fields + FIRST_FREE];
     long address = addressOf(slab) + (free < 0 ? ~free : free);
-    slabs[fields + FIRST_FREE] = free < 0 ? free - size : (int) memory.getLong(address);
-    if (++slabs[fields + BLOCKS_IN_USE] == slabs[fields + BLOCKS]) {
+    slabs[fields + FIRST_FREE] = free < 0 ? free - count * size : (int) memory.getLong(address);
+    slabs[fields + BLOCKS_IN_USE] += count;
+    if (slabs[fields + BLOCKS_IN_USE] == slabs[fields + BLOCKS]) {
       unlink(slab, size);
     }
     return address;
@@ -155,6 +163,11 @@ public final class Allocator {
 
   private int slabAt(long address) {
     return slabs[(int) (address >>> PAGE_BITS) * FIELDS + FIRST_PAGE];
+  }
+
+  private int slabWithRoom(int size) {
+    int slab = slabsWithRoom[placeOf(size)];
+    return slab != 0 ? slab : addSlab(size);
   }
 
   private int addSlab(int size) {

@@ -22,6 +22,7 @@ import dev.abreast.graph.layout.ReuseClock;
 import dev.abreast.graph.memory.Allocator;
 import dev.abreast.graph.memory.HashIndex;
 import dev.abreast.graph.memory.Memory;
+import dev.abreast.graph.memory.Reservation;
 import dev.abreast.graph.version.Cells;
 import dev.abreast.graph.version.ChangeLog;
 import dev.abreast.graph.version.History;
@@ -100,6 +101,11 @@ public final class Store {
 
   public Cells newCells(int table) {
     return reclaimer.watch(new Cells(memory, allocator, undo, horizon, table));
+  }
+
+  /** For a thread that loads cells. */
+  public Reservation newReservation() {
+    return new Reservation(allocator);
   }
 
   public Entities newEntities(int table, long expectedSize) {

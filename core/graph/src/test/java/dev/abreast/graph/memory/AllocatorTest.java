@@ -36,6 +36,33 @@ class AllocatorTest {
   }
 
   @Test
+  void reservedBlocksNeverOverlapAndCanBeFreed() {
+    var random = new SplittableRandom(1);
+    var sizes = new TreeMap<Long, Integer>();
+    var reservation = new Reservation(allocator);
+    for (int batch = 0; batch < 40; batch++) {
+      int[] lengths =
+          random.doubles(3000, 0, 14).mapToInt(bits -> (int) Math.pow(2, bits)).toArray();
+      for (int length : lengths) {
+        reservation.request(length);
+      }
+      reservation.allocate();
+      for (int length : lengths) {
+        long address = reservation.take(length);
+        var below = sizes.lowerEntry(address + Allocator.sizeFor(length));
+        assertThat(below == null || below.getKey() + below.getValue() <= address).isTrue();
+        sizes.put(address, Allocator.sizeFor(length));
+      }
+      for (long address : List.copyOf(sizes.keySet())) {
+        if (batch == 39 || random.nextInt(8) == 0) {
+          allocator.free(address, sizes.remove(address));
+        }
+      }
+    }
+    assertThat(allocator.isFragmented()).isFalse();
+  }
+
+  @Test
   void blocksNeverOverlap() {
     var random = new SplittableRandom(1);
     var sizes = new TreeMap<Long, Integer>();
