@@ -36,7 +36,8 @@ We considered charging the tail to the view's credit instead. Thousands of views
 | Stop once ending groups has not helped | Not built. A queue's lag grows until the last of the excess has gone, so no early sign tells the two cases apart |
 | **End them only after a mean lag of over 3 s for 3 s** | Chosen. Below that, groups wait and newcomers are refused, so the node shrinks as consoles leave |
 
-A crowd is still ended quickly, unless the rate of commits has doubled since the node was last well. Groups that came after the node was full are still on trial.
+A crowd is still ended quickly, unless the rate of commits has doubled since the node was last well. Groups that came after the node was full are still on trial, and so are those that it has never served well.
+The first version lacked that last rule, and 4 of 24 seeds of `CrowdsTest` showed it: a crowd that filled a nearly empty node stayed 1.8 s late for good, as it might after a restart.
 We first ended the trial of the others once the node had recovered. A case of `RoomTest` with lulls then went to 1.3 s, because the recovery had fallen into a lull. So after a severe lag the node keeps the old, stricter rule until its limit is forgotten.
 
 The price is that a node can stay 1 to 3 s late for as long as its overload lasts, with all of its groups marked stale.
@@ -53,3 +54,9 @@ One voter had three cores of a crowded machine, and the generator three more. Re
 | 12,000 | 0.9.3 | 9,913 | 2,168 | 814 | 19,620 |
 | | 0.11.0 | 7,069 | 6,996 | 38,306 | 3,775 |
 | | the new rule, and only the limit of 64 | 7,314 | 0 | 1,616 | 17,737 |
+
+## Groups that return
+
+The script of [that known issue](bugs/returning-groups-overload-the-node-again.md) now passes, with 200 resyncs in 30 s and none in the next 45, so it is gone. That proves little: it raises the load until groups end, and the node then falls to the 100 that it always keeps.
+Its earlier failure, with 194 and then 6, was probably the slow end of the same fall, and no cycle. With 1,200 groups, a node settled at 231 within 45 s, and ended none in the next 100.
+A node with a limit still lets groups back in while it is prompt, and ends them again if they make it 0.6 s late. `RoomTest` shows that, so the issue stays listed, with no script.

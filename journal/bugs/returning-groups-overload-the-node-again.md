@@ -18,4 +18,4 @@ A node lets groups back in once it has caught up. If the load is still there, th
 
 ## Test
 
-`testing/known-issues/staying-up/returning-groups-overload-the-node-again.js` shows it. Its control shows that the node settles once the load drops.
+A script showed it until [nodes began to delay groups before ending them](../delay-before-shedding.md#groups-that-return). `RoomTest` checks that a node whose lag follows its groups settles, and ends no more.
