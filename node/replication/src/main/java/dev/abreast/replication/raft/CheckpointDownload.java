@@ -12,7 +12,6 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.CheckpointDraft;
-import dev.abreast.replication.storage.Checkpoints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -199,9 +198,7 @@ final class CheckpointDownload extends SnapshotCopier {
       }
       earlier.drop();
     }
-    Checkpoints checkpoints = disk.folder().checkpoints();
-    return new Partial(
-        offer, checkpoints.begin(offer.clusterId(), offer.label().toByteArray()), 0, 0);
+    return new Partial(offer, snapshots.beginCopy(offer), 0, 0);
   }
 
   private CompletableFuture<Object> ask(long chunk) {

@@ -18,6 +18,7 @@ import com.google.protobuf.Message;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
+import dev.abreast.replication.storage.CheckpointDraft;
 import dev.abreast.replication.storage.CheckpointSchedule;
 import dev.abreast.replication.storage.DamagedFileException;
 import java.io.IOException;
@@ -47,6 +48,7 @@ final class Snapshots implements SnapshotStorage {
   private final RaftDisk disk;
   private final List<Address> founders;
   private final Transport transport;
+  private final StateMachine machine;
   private final Map<Long, Checkpoint> offered = new ConcurrentHashMap<>();
   private final long source = ThreadLocalRandom.current().nextLong();
   private final AtomicReference<CheckpointDownload.@Nullable Partial> partial =
@@ -55,7 +57,8 @@ final class Snapshots implements SnapshotStorage {
   private volatile boolean damaged;
 
   /** The founders stand in where a checkpoint names no voters. */
-  Snapshots(Address self, RaftDisk disk, List<Address> founders, Transport transport) {
+  Snapshots(Address self, RaftDisk disk, List<Address> founders, Transport transport, StateMachine machine) {
+    this.machine = machine;
     this.self = self;
     this.disk = disk;
     this.founders = founders;
@@ -80,6 +83,13 @@ final class Snapshots implements SnapshotStorage {
   /** Whether another voter is fetching the checkpoint, and will need the log after it. */
   boolean isBeingFetched() {
     return !offered.isEmpty() || System.nanoTime() - expectedUntilNanos < 0;
+  }
+
+  CheckpointDraft beginCopy(CheckpointDownload.Offer offer) throws IOException {
+    CheckpointDraft draft =
+        disk.folder().checkpoints().begin(offer.clusterId(), offer.label().toByteArray());
+    machine.onCopyBegun(draft);
+    return draft;
   }
 
   /** Keeps what a failed download had fetched, for the next. */

@@ -4,6 +4,7 @@ import dev.abreast.graph.Head;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
+import dev.abreast.replication.storage.CheckpointDraft;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.stream.Stream;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public interface StateMachine {
   /** Replaces the state with a checkpoint's. */
   void load(Checkpoint checkpoint) throws IOException;
+
+  /** The leader's checkpoint is about to be written into this draft, on the calling thread. */
+  default void onCopyBegun(CheckpointDraft draft) {}
 
   /**
    * Gets ready to apply these again. It is not yet published, and ends in the state that it has.

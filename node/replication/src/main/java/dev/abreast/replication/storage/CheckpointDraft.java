@@ -42,6 +42,7 @@ public final class CheckpointDraft implements WritableByteChannel {
   private final ByteBuffer chunk = ByteBuffer.allocateDirect(CHUNK_HEADER_BYTES + CHUNK_BYTES);
   private final ByteBuffer header;
   private CompletableFuture<Void> flush = CompletableFuture.completedFuture(null);
+  private @Nullable DraftReader reader;
   private long chunks;
   private long bodyBytes;
   private long workingSinceNanos = System.nanoTime();
@@ -78,7 +79,17 @@ public final class CheckpointDraft implements WritableByteChannel {
     awaitFlush();
     channel.force(true);
     channel.close();
-    return owner.publish(file, parent, isLate != null && !isLate.test(bodyBytes));
+    long number = owner.publish(file, parent, isLate != null && !isLate.test(bodyBytes));
+    if (reader != null) {
+      reader.onCommitted(number);
+    }
+    return number;
+  }
+
+  /** For the writing thread to call at most once, before it writes. */
+  DraftReader openReader() throws IOException {
+    reader = new DraftReader(file, header.remaining());
+    return reader;
   }
 
   long bodyBytes() {
@@ -92,6 +103,9 @@ public final class CheckpointDraft implements WritableByteChannel {
 
   @Override
   public void close() throws IOException {
+    if (reader != null) {
+      reader.onClosed();
+    }
     channel.close();
     Files.deleteIfExists(file);
   }
@@ -107,6 +121,9 @@ public final class CheckpointDraft implements WritableByteChannel {
     chunk.clear().position(CHUNK_HEADER_BYTES);
     chunks++;
     bodyBytes += length;
+    if (reader != null) {
+      reader.onWritten(chunks);
+    }
     if (isLate == null) {
       if (chunks % CHUNKS_PER_COPY_FLUSH == 0) {
         awaitFlush();

@@ -73,6 +73,13 @@ final class CheckpointFile implements Closeable {
 
   /** Reads and checks a chunk, and returns {@code into} flipped. */
   ByteBuffer readChunk(long number, ByteBuffer into) throws IOException {
+    return readChunk(file, channel, bodyStart, number, into);
+  }
+
+  /** The same in a file that need have no header yet. */
+  static ByteBuffer readChunk(
+      Path file, FileChannel channel, long bodyStart, long number, ByteBuffer into)
+      throws IOException {
     long position = bodyStart + number * (CHUNK_HEADER_BYTES + CHUNK_BYTES);
     try {
       ByteBuffer header =

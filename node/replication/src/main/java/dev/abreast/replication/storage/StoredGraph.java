@@ -21,6 +21,12 @@ public final class StoredGraph {
     this.graph = graph;
   }
 
+  /** For a graph that has been read from this checkpoint. */
+  StoredGraph(Graph graph, Checkpoint checkpoint) {
+    this.graph = graph;
+    parent = checkpoint.number();
+  }
+
   public static StoredGraph load(Checkpoint checkpoint, GraphOptions options) throws IOException {
     return load(checkpoint, options, _ -> {});
   }
@@ -36,10 +42,8 @@ public final class StoredGraph {
           options.capacityBytes() >> 20,
           checkpoint.fileBytes() >> 20);
     }
-    StoredGraph loaded =
-        new StoredGraph(Graph.read(checkpoint, options, ForkJoinPool.commonPool(), watch));
-    loaded.parent = checkpoint.number();
-    return loaded;
+    return new StoredGraph(
+        Graph.read(checkpoint, options, ForkJoinPool.commonPool(), watch), checkpoint);
   }
 
   public Graph graph() {

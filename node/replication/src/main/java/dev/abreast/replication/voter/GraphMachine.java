@@ -14,8 +14,10 @@ import dev.abreast.replication.raft.Capabilities;
 import dev.abreast.replication.raft.Proposal;
 import dev.abreast.replication.raft.StateMachine;
 import dev.abreast.replication.raft.WitnessedLog;
+import dev.abreast.replication.storage.ArrivingGraph;
 import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.Checkpoint;
+import dev.abreast.replication.storage.CheckpointDraft;
 import dev.abreast.replication.storage.StoredGraph;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -36,6 +38,7 @@ final class GraphMachine implements StateMachine {
   private final Voter.Listener listener;
   private final Runnable onChange;
   private final DeepStack deepStack = new DeepStack("log-queries", 1);
+  private final ArrivingGraph arriving;
   private volatile StoredGraph stored;
   private @Nullable Graph published;
   private volatile long revision;
@@ -44,6 +47,7 @@ final class GraphMachine implements StateMachine {
     this.onChange = onChange;
     this.options = options;
     this.listener = listener;
+    arriving = new ArrivingGraph(options);
     stored = empty(options);
   }
 
@@ -111,11 +115,18 @@ final class GraphMachine implements StateMachine {
         old = graph();
       }
     }
-    stored = StoredGraph.load(checkpoint, options);
+    stored = arriving.load(checkpoint, _ -> {});
     if (!old.equals(published)) {
       old.close();
     }
     graph().buildQueryIndexes();
+  }
+
+  @Override
+  public void onCopyBegun(CheckpointDraft draft) {
+    if (graph().revision() == 0) {
+      arriving.begin(draft);
+    }
   }
 
   @Override
@@ -213,6 +224,7 @@ final class GraphMachine implements StateMachine {
   }
 
   void close() {
+    arriving.close();
     graph().close();
     deepStack.close();
   }
