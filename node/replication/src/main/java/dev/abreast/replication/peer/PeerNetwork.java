@@ -194,9 +194,9 @@ public final class PeerNetwork implements Executor, AutoCloseable {
             });
   }
 
-  /** Netty puts the name of its own call before the system's reason, and the address after it. */
-  private static String describe(Throwable failedDial) {
-    String reason = Objects.requireNonNullElse(failedDial.getCause(), failedDial).getMessage();
+  /** Netty puts the name of its own call before the system's reason, and may add the address. */
+  static String describe(Throwable failure) {
+    String reason = Objects.requireNonNullElse(failure.getCause(), failure).getMessage();
     return reason == null
         ? "it can't be reached"
         : reason.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "").toLowerCase(Locale.ROOT);

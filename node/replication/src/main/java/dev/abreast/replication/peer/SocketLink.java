@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.unix.Errors.NativeIoException;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -230,7 +231,10 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    String reason = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    String reason =
+        cause instanceof NativeIoException
+            ? PeerNetwork.describe(cause)
+            : Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     if (cause instanceof Error) {
       Fatal.escalate(cause);
     } else if (!(cause instanceof IOException) || cause instanceof ProtocolException) {
