@@ -57,6 +57,15 @@ final class LogRecord {
     return bytes.getInt(0) == checksum(bytes) ? new LogRecord(bytes) : null;
   }
 
+  /** The next offset at which a record could start. Zeros, which have no kind, go by quickly. */
+  static int nextCandidate(ByteBuffer file, int offset) {
+    int next = offset + 1;
+    while (next <= file.limit() - KIND_AT - Long.BYTES && file.getLong(next + KIND_AT) == 0) {
+      next += Long.BYTES;
+    }
+    return next;
+  }
+
   /** What follows the header in the entry's record. */
   static ByteBuffer payload(LogEntry entry) {
     if (!isConfiguration(entry)) {
