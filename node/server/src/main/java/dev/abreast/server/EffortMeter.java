@@ -21,6 +21,9 @@ final class EffortMeter {
   /** A compiler that works for more than this share of the time is not nearly done. */
   private static final double COLD_SHARE = 0.2;
 
+  /** With less than this share of the cores idle, threads often wait for one. */
+  private static final double LEAST_IDLE_SHARE = 0.15;
+
   private static final double LEAST_LASTING_SHARE = 0.25;
   private static final String ALLOWED_CORES = "Cpus_allowed:";
 
@@ -30,6 +33,7 @@ final class EffortMeter {
   private final LongSupplier startingNanos;
   private Reading last;
   private volatile Room.Effort latest = Room.Effort.UNKNOWN;
+  private volatile boolean areCoresFull;
 
   /** Takes the running total of the CPU time of first evaluations. */
   EffortMeter(LongSupplier startingNanos) {
@@ -42,10 +46,17 @@ final class EffortMeter {
     return latest;
   }
 
+  /** Whether this node and other programs leave hardly a core idle. Any thread may ask. */
+  boolean areCoresFull() {
+    return areCoresFull;
+  }
+
   /** One thread calls it. */
   void measure() {
     Reading now = read();
-    latest = between(last, now, Runtime.getRuntime().availableProcessors());
+    int cores = Runtime.getRuntime().availableProcessors();
+    latest = between(last, now, cores);
+    areCoresFull = now.idle - last.idle < LEAST_IDLE_SHARE * cores * (now.elapsed - last.elapsed);
     last = now;
   }
 

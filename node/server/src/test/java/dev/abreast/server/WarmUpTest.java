@@ -163,6 +163,35 @@ class WarmUpTest {
     assertThat(seconds.get()).isBetween(45L, 90L);
   }
 
+  /** The node has caught up once it has looked at its cores three times. */
+  @ParameterizedTest
+  @CsvSource({"true, true, 3", "true, false, 1", "false, true, 0"})
+  @Timeout(120)
+  void afterACrashARehearsalOnFullCoresWaitsUntilTheNodeHasCaughtUp(
+      boolean crashed, boolean areFull, int looksBeforeRehearsal) {
+    addVertex(1);
+    if (crashed) {
+      new CrashMark(folder).set();
+    }
+    var looks = new AtomicInteger();
+    var returning =
+        new WarmUp(
+            loading(0, () -> looks.get() >= 3),
+            engine,
+            traffic,
+            1,
+            0,
+            () -> 0,
+            () -> Long.MAX_VALUE,
+            () -> 1,
+            new CrashMark(folder));
+    returning.giveWayWhile(() -> looks.incrementAndGet() > 0 && areFull);
+
+    returning.runIfDue();
+
+    assertThat(looks).hasValue(looksBeforeRehearsal);
+  }
+
   private Replication loading(long checkpointBytes, BooleanSupplier isReady) {
     InvocationHandler handler =
         (_, method, arguments) ->
