@@ -176,6 +176,7 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | --- | --- | --- |
 | [`CellLoader`](parallel-loading.md) | a cell that comes twice in one file has one value, and an increment ends before its parent begins | `Checkpoint`, which writes only values as of its mark, and the wait at each file's end. `LoadingTest` and `IncrementTest`, also shrunk. It holds at most 48 frames, and a sixteenth of the heap |
 | [`EntityIndexer`](quick-return.md) | a vertex whose properties and edges' properties all lie in its record needs no other cell | the test of each field before it is opened. `LoadingTest`, and the shrunk tests, where most fields spill. It keeps a bit for each cell |
+| [`ArrivingGraph`](quick-return.md) | the draft that it read has become the checkpoint that is asked for, and the node holds no other graph | the file's number, which only a durable commit gives it; after any failure the file is loaded as usual. `ArrivingGraphTest`, and every test in which an empty node copies. It stops past the node's memory for a graph |
 | `HashIndex.Filling` | nothing else uses the index meanwhile | the store having no other user yet, and `HashIndexTest`. It keeps 8 bytes for each entry that found no slot |
 
 ## The upgrade file

@@ -57,7 +57,12 @@ final class Snapshots implements SnapshotStorage {
   private volatile boolean damaged;
 
   /** The founders stand in where a checkpoint names no voters. */
-  Snapshots(Address self, RaftDisk disk, List<Address> founders, Transport transport, StateMachine machine) {
+  Snapshots(
+      Address self,
+      RaftDisk disk,
+      List<Address> founders,
+      Transport transport,
+      StateMachine machine) {
     this.machine = machine;
     this.self = self;
     this.disk = disk;

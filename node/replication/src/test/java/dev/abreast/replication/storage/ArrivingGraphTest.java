@@ -58,7 +58,8 @@ class ArrivingGraphTest {
     assertThat(stored.graph().stats().vertices()).isEqualTo(30);
     stored.graph().apply(1, put(99));
     try (Capture state = stored.capture(false)) {
-      assertThat(checkpoints.save("id", new byte[0], state, true, _ -> true).isIncrement()).isTrue();
+      assertThat(checkpoints.save("id", new byte[0], state, true, _ -> true).isIncrement())
+          .isTrue();
     }
     assertThat(load().graph().head()).isEqualTo(stored.graph().head());
   }
