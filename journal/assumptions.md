@@ -20,6 +20,8 @@ The rest follow from the tree that is planned, which no later pass changes.
 | | such a driver's changes still reach the view | planning it only where a relay reports all drivers under the source's key |
 | | the rows within the bound fill the page | `RowState` counts them in each advance, and starts over if they don't |
 | [Deferred operators](narrowed-row-views.md) | nothing, since a view that hands over has them planned then | `DeferredPlanningTest`, and the shrunk property tests. Idle row plans take at most a sixteenth of one view's memory |
+| [A filter by parents](filtering-by-parents.md) | each change to a foreign key comes under the source's key | planning it only for a hop with a relay, which never follows another in a chain. Copies of hubs that were made before a key was first asked for are dropped |
+| | a row whose key is in the list may be seen | `ParentFilter.withoutWaits`, which declines if anything waits for more of the parent than the listed tests. The list counts as the view's memory, and a family of hubs follows at most eight keys |
 | A watch on a whole label | its sieve's verdicts tell nothing | giving it no sieve in a view or a part that a policy applies to |
 | A row view's sieves | a unit that stays the same reads nothing new | `UnitSieve` compares the reads too. `VertexSieve` covers only the reads that were compiled as its own uses |
 | Region | the lookup itself rejects what lies outside | taking it only from the finished step's tests and screen |

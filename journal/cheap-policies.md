@@ -68,7 +68,7 @@ A proving condition that was not counted as a policy got through, and now has a 
 ## What is left
 
 - `customer_history` keeps about 80 bytes for each ticket. With no policy its ranking drops old tickets before their permission is tested, and under one that would let the work tell of a hidden ticket's time.
-  A lookup that tests a set of keys itself, before it reads, would keep nothing.
+  A lookup that tests a set of keys itself, before it reads, [now keeps nothing](filtering-by-parents.md).
 - `inbox` asks for tickets with no visible assignee, which differs for each user, so it shares nothing: 31 MiB against 12. `account_tickets` has to pass many hidden tickets.
 - A policy with several subqueries under `OR` runs them all for each row.
 - A total over a whole label under a policy that follows edges is still each user's own, unless the query follows those edges too or the policy gives a list of keys.

@@ -103,6 +103,21 @@ final class Subqueries {
         Code.pure(Routines.outcome(slot), slot).failingIf(canFail), kind(subquery, inner));
   }
 
+  /**
+   * Lists the rows of a block that has one column and can't fail, and returns the slot. No query
+   * sees the list, so only the view's memory limits its length.
+   */
+  static int keys(Block body, String text, Flow flow) {
+    Flow inner = flow.subquery(true);
+    JoinStep join = open(body, text, flow, inner);
+    new Clauses(inner).plan(body.clauses());
+    Layout layout = new Layout(body.order(), body.columns(), inner);
+    join.setYields(new Yields.Collected(layout.listing(body.columns().getFirst()).unbounded()));
+    int slot = inner.newSlot();
+    close(join, flow, inner);
+    return slot;
+  }
+
   /** A subquery whose clauses are planned, and whose join is still to be appended. */
   private record Begun(JoinStep join, Flow inner) {}
 

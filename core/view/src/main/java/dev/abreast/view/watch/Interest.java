@@ -94,7 +94,11 @@ public final class Interest {
       running.mask = running.users.keySet().longStream().reduce(0, (a, b) -> a | b);
       if (running.excess > COSTLY_TOTAL) {
         costly.addAll(
-            running.relay instanceof Relay.Back back ? back.legsWalked() : List.of(running.relay));
+            switch (running.relay) {
+              case Relay.Back back -> back.legsWalked();
+              case Relay.OfForeignKey ofKey -> List.of(ofKey.along());
+              case Relay.AlongEdges _, Relay.ByValue _ -> List.of(running.relay);
+            });
       }
     }
     if (relays.values().removeIf(running -> running.users.isEmpty())) {
@@ -133,6 +137,8 @@ public final class Interest {
       Name label = running.relay.label();
       if (running.relay instanceof Relay.Back(Route route, boolean ofEdges) && ofEdges) {
         ofTypes.computeIfAbsent(route.legs.getLast().type(), _ -> new ArrayList<>()).add(running);
+      } else if (running.relay instanceof Relay.OfForeignKey(ForeignKey key, _)) {
+        ofTypes.computeIfAbsent(key.type(), _ -> new ArrayList<>()).add(running);
       } else if (label == null) {
         any.add(running);
       } else {

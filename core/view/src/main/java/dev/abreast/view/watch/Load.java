@@ -15,10 +15,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the property, or the label or type to test for; else null
  * @param isOutline whether a property is read as by {@link Snapshot#vertexOutline}
+ * @param foreignKey null unless the property is derived from edges, whose type is then its name
  */
-public record Load(Kind kind, @Nullable Name name, boolean isOutline) {
+public record Load(
+    Kind kind, @Nullable Name name, boolean isOutline, @Nullable ForeignKey foreignKey) {
+  public Load(Kind kind, @Nullable Name name, boolean isOutline) {
+    this(kind, name, isOutline, null);
+  }
+
   public Load(Kind kind, @Nullable Name name) {
     this(kind, name, false);
+  }
+
+  /** Only the head of a chain may read one, and only if it is a hop with relays. */
+  public static Load of(ForeignKey key) {
+    return new Load(Kind.VERTEX_PROPERTY, key.type(), false, key);
+  }
+
+  /** Whether it is of a property that the vertex itself holds. */
+  public boolean isStoredInVertex() {
+    return kind == Kind.VERTEX_PROPERTY && foreignKey == null;
   }
 
   /** What is read. Those of an edge come last. */
@@ -54,6 +70,9 @@ public record Load(Kind kind, @Nullable Name name, boolean isOutline) {
 
   /** The aspects that such a write touches. */
   public long mask(Snapshot graph) {
+    if (foreignKey != null) {
+      return ForeignKey.MASK;
+    }
     return canChange() ? graph.mask(requireNonNull(name)) : 0;
   }
 
@@ -64,6 +83,10 @@ public record Load(Kind kind, @Nullable Name name, boolean isOutline) {
    */
   public void read(
       Snapshot graph, int vertex, long edge, @Nullable Cursor cursor, Registers row, int slot) {
+    if (foreignKey != null) {
+      foreignKey.read(graph, vertex, row, slot);
+      return;
+    }
     if (isOutline) {
       row.set(
           slot,

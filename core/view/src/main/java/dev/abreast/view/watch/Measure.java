@@ -41,7 +41,7 @@ public record Measure(Load load, Axis axis, int stem) {
 
   public long of(@Nullable Object value) {
     if (stem == 0) {
-      return axis.of(value);
+      return axis.of(value instanceof ForeignKey.Several ? ForeignKey.SEVERAL : value);
     }
     return value instanceof String text && text.length() >= stem ? ofText(text, 0) : Ranks.NULL;
   }

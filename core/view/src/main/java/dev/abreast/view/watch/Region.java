@@ -107,7 +107,7 @@ public sealed interface Region {
   default long neededNames() {
     return switch (this) {
       case Span span ->
-          span.needsValue() && span.measure.load().kind() == Load.Kind.VERTEX_PROPERTY
+          span.needsValue() && span.measure.load().isStoredInVertex()
               ? Event.bits(requireNonNull(span.measure.load().name()))
               : 0;
       case Area area -> area.x.neededNames();

@@ -38,6 +38,14 @@ public sealed interface Relay {
     }
   }
 
+  /** As another would report a property, when an edge of a vertex's foreign key comes or goes. */
+  record OfForeignKey(ForeignKey key, AlongEdges along) implements Relay {
+    @Override
+    public @Nullable Name label() {
+      return along.label();
+    }
+  }
+
   /** Under {@link Keys#indexValue}, for the old and the new terms of one of its properties. */
   record ByValue(Name label, Name property, Terms terms) implements Relay {}
 }

@@ -285,6 +285,16 @@ public final class Router {
           return true;
         }
         case Relay.AlongEdges relay -> walk.begin(relay, (int) subject, mask, graph.at(after));
+        case Relay.OfForeignKey(ForeignKey key, Relay.AlongEdges along) -> {
+          int vertex = key.nearEnd(graph, subject);
+          // The edges to a vertex that came or went have events of their own.
+          if (!graph.label(vertex).equals(along.label())
+              || !graph.at(before).hasVertex(vertex)
+              || !graph.at(after).hasVertex(vertex)) {
+            return true;
+          }
+          walk.begin(along, vertex, ForeignKey.MASK, graph.at(after));
+        }
         case Relay.Back relay ->
             walk.begin(relay, subject, mask, graph.at(before), graph.at(after));
       }

@@ -2,6 +2,7 @@ package dev.abreast.view.operator.lookup;
 
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.watch.ForeignKey;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Route;
@@ -83,6 +84,12 @@ final class Hearing {
   void setRelays(Watches watches, boolean on) {
     if (relayedMask != 0) {
       chain.head.relays().forEach(relay -> watches.relay(relay, relayedMask, on));
+    }
+    for (Load load : chain.head.loads) {
+      ForeignKey key = load.foreignKey();
+      if (key != null) {
+        watches.relay(new Relay.OfForeignKey(key, chain.hop(0).leg()), Keys.EXISTENCE, on);
+      }
     }
     for (int link = 1; link < chain.links.length; link++) {
       Route route =

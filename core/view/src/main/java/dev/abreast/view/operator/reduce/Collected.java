@@ -6,6 +6,7 @@ import dev.abreast.view.operator.Run;
 import dev.abreast.view.operator.sort.Ranking;
 import dev.abreast.view.row.RowTree;
 import dev.abreast.view.row.TreeDiff;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,12 @@ public final class Collected extends Ranking {
     RowTree rows = peek();
     if (rows == keptRows) {
       return kept;
+    }
+    if (!listing.isBounded()) {
+      run.charge(rows.entries());
+      List<Object> all = new ArrayList<>(rows.entries());
+      rows.forEach(row -> all.add(row.value(listing.position())));
+      return all;
     }
     boolean isLong = rows.size() >= LONG_LIST;
     List<?> list =

@@ -16,9 +16,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slots the layout of a sorted row
  * @param position where in that row the list's element is
+ * @param isBounded whether the list is a query's value, and fails if it is too large for one
  */
 @SuppressWarnings("ArrayRecordComponent") // Listings are never compared.
-public record Listing(int[] slots, RowOrder order, int position) implements Ranking.Rule {
+public record Listing(int[] slots, RowOrder order, int position, boolean isBounded)
+    implements Ranking.Rule {
+  public Listing(int[] slots, RowOrder order, int position) {
+    this(slots, order, position, true);
+  }
+
+  /** The same for distinct rows, however many. */
+  public Listing unbounded() {
+    return new Listing(slots, order, position, false);
+  }
+
   /** The elements of a tree's rows. It fails if the list is too large. */
   public static List<?> of(RowTree rows, int position, boolean distinct) {
     List<@Nullable Object> list = new ArrayList<>(rows.entries());

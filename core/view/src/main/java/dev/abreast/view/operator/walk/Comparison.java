@@ -4,11 +4,13 @@ import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.graph.Axis;
 import dev.abreast.graph.Interval;
 import dev.abreast.model.Ranks;
+import dev.abreast.view.watch.ForeignKey;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Measure;
 import dev.abreast.view.watch.Region;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,9 +73,23 @@ public record Comparison(Load load, BinaryOperator operator, boolean isTotal) {
     };
   }
 
+  /** For a {@link ForeignKey}, which may also name several vertices. */
+  Region among(List<?> ids) {
+    if (ids.isEmpty() || ids.size() > MOST_VALUES) {
+      return ids.isEmpty() ? Region.Any.NOWHERE : Region.All.EVERYWHERE;
+    }
+    return Region.any(
+        Stream.concat(ids.stream(), Stream.of(ForeignKey.SEVERAL))
+            .map(id -> equalTo(id, Region.Width.ONE_VALUE))
+            .toList());
+  }
+
   private Region equalTo(Object given) {
+    return equalTo(given, given instanceof Boolean ? Region.Width.FLAG : Region.Width.ONE_VALUE);
+  }
+
+  private Region equalTo(Object given, Region.Width width) {
     var measure = new Measure(load, Axis.HASH);
-    Region.Width width = given instanceof Boolean ? Region.Width.FLAG : Region.Width.ONE_VALUE;
     return new Region.Span(measure, measure.of(given), measure.of(given), width, 0);
   }
 

@@ -1,10 +1,13 @@
 package dev.abreast.view.operator.walk;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.graph.Interval;
 import dev.abreast.view.eval.Code;
 import dev.abreast.view.eval.Frame;
+import dev.abreast.view.watch.ForeignKey;
 import dev.abreast.view.watch.Load;
 import dev.abreast.view.watch.Region;
 import java.util.List;
@@ -78,6 +81,15 @@ public sealed interface Constraint {
       } catch (QueryError _) {
         return Region.All.EVERYWHERE;
       }
+    }
+  }
+
+  /** A {@link ForeignKey} names one of a list of ids. */
+  record Among(Load load, Code ids) implements Constraint {
+    @Override
+    public Region region(Frame frame) {
+      return new Comparison(load, BinaryOperator.IN, false)
+          .among((List<?>) requireNonNull(ids.scalar().eval(frame)));
     }
   }
 
