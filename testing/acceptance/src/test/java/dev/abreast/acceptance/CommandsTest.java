@@ -135,6 +135,7 @@ class CommandsTest extends InShell {
     assertThat(shell.abreast("query", url, "--file", "then.json").result())
         .contains("revision 0", "0 rows");
     assertThat(shell.abreast("watch", url, "--file", "then.json").exitCode()).isEqualTo(2);
+    assertThat(shell.abreast("watch", url, "--count", 1, "@misspelt").exitCode()).isEqualTo(1);
 
     String commit = "{\"cluster\":\"%s\",\"do\":[]}";
     var elsewhere = shell.abreast("commit", url, commit.formatted("another"));

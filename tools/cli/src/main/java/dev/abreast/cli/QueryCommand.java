@@ -50,9 +50,7 @@ final class QueryCommand implements Callable<Integer> {
       GroupState state = client.query(asked.members(), freshness).join();
       format.print(() -> GroupText.json(state), () -> GroupText.tables(state));
       notices.print();
-      return state.members().values().stream().anyMatch(Failure.class::isInstance)
-          ? Exit.FAILED
-          : Exit.OK;
+      return Exit.codeFor(state);
     }
   }
 }

@@ -38,14 +38,14 @@ final class WatchCommand implements Callable<Integer> {
   @Option(
       names = "--count",
       paramLabel = "N",
-      description = "Stop after showing the group N times.")
+      description = "Stop after showing the group N times, and exit with 1 if a member then has an error.")
   private long count = Long.MAX_VALUE;
 
   @Mixin private Format format;
 
   @Mixin private ConnectionOptions connection;
 
-  private final CompletableFuture<Boolean> done = new CompletableFuture<>();
+  private final CompletableFuture<Integer> done = new CompletableFuture<>();
   private @Nullable GroupState shown;
   private @Nullable Notices notices;
 
@@ -68,7 +68,7 @@ final class WatchCommand implements Callable<Integer> {
         showNotices(latest);
       }
       over.join();
-      return Exit.OK;
+      return done.getNow(Exit.OK);
     }
   }
 
@@ -124,7 +124,7 @@ final class WatchCommand implements Callable<Integer> {
           state.isLive() ? "abreast: live again" : "abreast: stale: " + state.staleReason());
     }
     if (System.out.checkError() || (changed && --count <= 0)) {
-      done.complete(true);
+      done.complete(Exit.codeFor(state));
     }
   }
 }

@@ -326,7 +326,9 @@ final class Loader {
     if (code == ErrorCode.OUTCOME_FORGOTTEN) {
       return "All before that line is loaded, and nothing after it. The line itself may have applied earlier: if the graph shows that it has, make the line empty, and else give it a new seq. Then run the command again";
     }
-    return "All before that line is loaded, and nothing from it on; correct it%s and run the command again"
-        .formatted(batch.commit().retryKey() == null ? "" : ", give it a new seq,");
+    return "All before that line is loaded, and nothing from it on; %s%s and run the command again"
+        .formatted(
+            code == ErrorCode.GRAPH_FULL ? "make room for it" : "correct it",
+            batch.commit().retryKey() == null ? "" : ", give it a new seq,");
   }
 }
