@@ -2,7 +2,6 @@ package dev.abreast.cli;
 
 import dev.abreast.client.Client;
 import dev.abreast.client.GroupState;
-import dev.abreast.model.Failure;
 import dev.abreast.model.Freshness;
 import java.io.IOException;
 import java.util.concurrent.Callable;

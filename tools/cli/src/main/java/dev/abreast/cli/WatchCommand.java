@@ -38,7 +38,8 @@ final class WatchCommand implements Callable<Integer> {
   @Option(
       names = "--count",
       paramLabel = "N",
-      description = "Stop after showing the group N times, and exit with 1 if a member then has an error.")
+      description =
+          "Stop after showing the group N times, and exit with 1 if a member then has an error.")
   private long count = Long.MAX_VALUE;
 
   @Mixin private Format format;
