@@ -20,8 +20,7 @@ _MOST_REDIALS = 8
 class Handover:
     """A second connection, the forerunner, first opens the same groups on the other node.
 
-    The client then finds their views ready. Behind a load balancer no dial is sure to reach that
-    node, so the client takes that very connection.
+    The client then takes that connection, and resumes its groups on views that are ready.
     """
 
     def __init__(self, link: "Link") -> None:
@@ -29,8 +28,8 @@ class Handover:
         self._forerunner: Connection | None = None
         # The node that has greeted the forerunner, until the client leaves for it.
         self._destination: str | None = None
-        # Its greeting and the time of that, if it shares its address.
-        self._shared: tuple[Message, float] | None = None
+        # Its greeting and the time of that.
+        self._greeted: tuple[Message, float] | None = None
         self._ids: list[int] = []
         self._is_taken = self._is_waiting = False
         self._overlap = clock.Timer()
@@ -55,8 +54,7 @@ class Handover:
             if hello.get("shared_by") and hello["node"] == here:
                 dial_again()
                 return
-            if hello.get("shared_by"):
-                self._shared = hello, clock.now()
+            self._greeted = hello, clock.now()
             self._ids = list(groups)
             self._destination = forerunner.node
             for subscribe in groups.values():
@@ -113,12 +111,12 @@ class Handover:
         return to
 
     def take(self) -> tuple[Connection, Message, float] | None:
-        """The forerunner, its greeting and the age of that, if the client needs that connection."""
-        if not (self._forerunner and self._is_overlapping and self._shared):
+        """The forerunner, its greeting and the age of that, if the client has left for it."""
+        if not (self._forerunner and self._is_overlapping and self._greeted):
             return None
         taken, self._forerunner = self._forerunner, None
         self._is_taken = True
-        return taken, self._shared[0], clock.now() - self._shared[1]
+        return taken, self._greeted[0], clock.now() - self._greeted[1]
 
     def give_way(self) -> bool:
         """The client has found no room. Says whether a forerunner held some, which is now free."""
@@ -132,7 +130,7 @@ class Handover:
         self._greeting.cancel()
         if self._forerunner:
             self._forerunner.close()
-        self._forerunner = self._destination = self._shared = None
+        self._forerunner = self._destination = self._greeted = None
         self._is_taken = False
 
     def _choose(self, is_redial: bool) -> str | None:

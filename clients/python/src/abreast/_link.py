@@ -150,7 +150,7 @@ class Link:
             self.nodes.failed(node)
             on_lost()
 
-        side = self._open(node, {})
+        side = self._open(node, self._placement)
         side.on_message, side.on_end = receive, on_end
         return side
 
@@ -266,17 +266,18 @@ class Link:
             self._settle(self._spare)
             return
         # A move to a chosen address is no failure, and whoever chose it limits how often.
-        wait_ms += clock.backoff(50, 2000, 0 if chosen else self._failures)
+        is_prepared = prepared is not None and chosen == prepared
+        wait_ms += 0 if is_prepared else clock.backoff(50, 2000, 0 if chosen else self._failures)
         self._failures += not chosen
-        self._redial.set(wait_ms, lambda: self._dial_next(chosen))
+        self._redial.set(wait_ms, lambda: self._dial_next(chosen, is_prepared))
         cause = f"{left.node} {reason}"
         if left.hello:
             self._session.on_disconnected(cause, loss)
         status: Status = "reconnecting" if self._has_been_greeted else "connecting"
         self._enter("refused" if is_rejection else status, cause)
 
-    def _dial_next(self, chosen: str | None) -> None:
-        if taken := self._handover.take():
+    def _dial_next(self, chosen: str | None, is_prepared: bool) -> None:
+        if is_prepared and (taken := self._handover.take()):
             connection, hello, age_ms = taken
             self._adopt(connection).heard_at = clock.now()
             self._present(connection)  # The token may have changed since.

@@ -183,20 +183,20 @@ final class Console implements Link.Owner {
     }
     changesSinceSubscribing = 0;
     awaitsRetry = false;
-    requestsToOpen(state.revision(), state.fingerprint()).forEach(link::write);
+    requestsToOpen(GROUP_ID, state.revision(), state.fingerprint()).forEach(link::write);
     link.flush();
   }
 
   @Override
-  public List<byte[]> groupAnew() {
-    return subscribed ? requestsToOpen(Protocol.NONE, null) : List.of();
+  public List<byte[]> groupAnew(long id) {
+    return subscribed ? requestsToOpen(id, Protocol.NONE, null) : List.of();
   }
 
-  private List<byte[]> requestsToOpen(long after, @Nullable String fingerprint) {
+  private List<byte[]> requestsToOpen(long id, long after, @Nullable String fingerprint) {
     byte[] subscribe =
         RequestJson.encode(
             new Request.Subscribe(
-                GROUP_ID,
+                id,
                 panels.sent(),
                 Protocol.NONE,
                 after,

@@ -1,5 +1,7 @@
 package dev.abreast.bench.net;
 
+import dev.abreast.protocol.Request;
+import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import dev.abreast.protocol.ResponseJson;
 import java.net.URI;
@@ -9,18 +11,24 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens a console's group on another node before it leaves its own, as the client libraries do. It
- * belongs to its owner's thread.
+ * Opens a console's group on another node before it leaves its own, and then gives it that
+ * connection, as the client libraries do. It belongs to its owner's thread.
  */
 final class Forerunner implements Socket.Listener {
+  /** The id of its group, which no console uses. */
+  static final long GROUP_ID = 2;
+
   private static final long OVERLAP_MILLIS = 1000;
 
   private final LinkOwner linkOwner;
-  private final URI node;
+  final URI node;
   private final List<byte[]> requests;
   private final Socket socket;
   private @Nullable Consumer<Boolean> onDone;
-  private boolean isWelcome;
+  private Response.@Nullable Hello greeting;
+
+  /** Who gets the socket's events, once it has been passed on. */
+  private volatile Socket.@Nullable Listener heir;
 
   /** Calls {@code onDone} with whether the group has its rows there, once it has or has failed. */
   Forerunner(LinkOwner linkOwner, URI node, List<byte[]> requests, Consumer<Boolean> onDone) {
@@ -31,23 +39,61 @@ final class Forerunner implements Socket.Listener {
     socket = linkOwner.dialer().dial(linkOwner.loops().get(), node, false, this);
   }
 
-  /** The console has left its node. Returns where it should go, if anywhere. */
-  @Nullable URI onLeft() {
+  /** The greeting of its node, unless that has yet to come or has not served it. */
+  Response.@Nullable Hello greeting() {
+    return greeting;
+  }
+
+  /** Gives up the socket, on which its group soon ends. */
+  Socket passTo(Socket.Listener listener) {
     onDone = null;
+    heir = listener;
+    afterOverlap(() -> {
+      socket.write(RequestJson.encode(new Request.Unsubscribe(GROUP_ID)));
+      socket.flush();
+    });
+    return socket;
+  }
+
+  /** Its views stay in use for a moment, in case the console dials that node. */
+  void close() {
+    onDone = null;
+    afterOverlap(socket::close);
+  }
+
+  private void afterOverlap(Runnable task) {
     if (!linkOwner.thread().isShuttingDown()) {
-      var _ = linkOwner.thread().schedule(socket::close, OVERLAP_MILLIS, TimeUnit.MILLISECONDS);
+      var _ = linkOwner.thread().schedule(task, OVERLAP_MILLIS, TimeUnit.MILLISECONDS);
     }
-    return isWelcome ? node : null;
   }
 
   @Override
   public void onMessage(byte[] json, long readNanos) {
-    linkOwner.inbox().execute(() -> receive(json));
+    pass(listener -> listener.onMessage(json, readNanos), () -> receive(json));
   }
 
   @Override
   public void onClose(String reason, boolean silent, long nanos) {
-    linkOwner.inbox().execute(() -> finish(false));
+    pass(listener -> listener.onClose(reason, silent, nanos), () -> finish(false));
+  }
+
+  /** The socket may be passed on while an event waits in the inbox. */
+  private void pass(Consumer<Socket.Listener> toHeir, Runnable otherwise) {
+    Socket.Listener now = heir;
+    if (now != null) {
+      toHeir.accept(now);
+      return;
+    }
+    linkOwner
+        .inbox()
+        .execute(() -> {
+          Socket.Listener later = heir;
+          if (later == null) {
+            otherwise.run();
+          } else {
+            toHeir.accept(later);
+          }
+        });
   }
 
   private void receive(byte[] json) {
@@ -57,7 +103,7 @@ final class Forerunner implements Socket.Listener {
     switch (ResponseJson.decode(json, 0, json.length)) {
       case Response.Hello hello -> {
         socket.agreeTo(hello);
-        isWelcome = true;
+        greeting = hello;
         requests.forEach(socket::write);
         socket.flush();
       }
@@ -68,7 +114,7 @@ final class Forerunner implements Socket.Listener {
   }
 
   private void finish(boolean isServed) {
-    isWelcome = isServed;
+    greeting = isServed ? greeting : null;
     if (onDone != null) {
       onDone.accept(isServed);
       onDone = null;

@@ -40,8 +40,8 @@ public final class Link {
 
     void onViolation(String problem);
 
-    /** The requests that start its group anew, if it has one. */
-    default List<byte[]> groupAnew() {
+    /** The requests that start its group anew under this id, if it has one. */
+    default List<byte[]> groupAnew(long id) {
       return List.of();
     }
   }
@@ -55,6 +55,7 @@ public final class Link {
   private URI node;
   private @Nullable Attempt attempt;
   private @Nullable Forerunner forerunner;
+  private boolean hasFollowedForerunner;
   private boolean up;
   private Response.@Nullable Hello greeting;
   private boolean closed;
@@ -149,7 +150,7 @@ public final class Link {
 
   public void close() {
     closed = true;
-    var _ = endHandover();
+    endHandover();
     hangUp();
   }
 
@@ -170,21 +171,32 @@ public final class Link {
     lastProblem = reason;
     hangUp();
     nodes.failed(node);
-    URI prepared = endHandover();
-    node = to != null ? to : prepared != null ? prepared : nodes.next();
+    Forerunner prepared = forerunner;
+    Response.Hello hello = prepared == null ? null : prepared.greeting();
+    node = to != null ? to : prepared != null && hello != null ? prepared.node : nodes.next();
+    if (wasUp) {
+      owner.onDown(stoppedNanos);
+    }
+    if (prepared != null && hello != null && to == null && !narrow) {
+      forerunner = null;
+      hasFollowedForerunner = true;
+      Attempt next = new Attempt();
+      attempt = next;
+      next.socket = prepared.passTo(next);
+      greet(hello);
+      return;
+    }
+    endHandover();
     long ceiling = FIRST_BACKOFF_MILLIS << Math.min(failuresInARow++, MOST_DOUBLINGS);
     long delay = ThreadLocalRandom.current().nextLong(ceiling);
     if (!linkOwner.thread().isShuttingDown()) {
       linkOwner.runUrgentlyIn(delay, this::open);
     }
-    if (wasUp) {
-      owner.onDown(stoppedNanos);
-    }
   }
 
   private void beginHandover() {
-    var _ = endHandover();
-    List<byte[]> requests = owner.groupAnew();
+    endHandover();
+    List<byte[]> requests = owner.groupAnew(Forerunner.GROUP_ID);
     URI next = requests.isEmpty() ? null : nodes.bestBesides(node).orElse(null);
     if (next == null || !Scout.hasRoom(linkOwner.dialer())) {
       askToLeave();
@@ -195,8 +207,8 @@ public final class Link {
 
   /** Moves to the best hint if that node serves the group, and otherwise stays. */
   private void attemptHandover() {
-    var _ = endHandover();
-    List<byte[]> requests = owner.groupAnew();
+    endHandover();
+    List<byte[]> requests = owner.groupAnew(Forerunner.GROUP_ID);
     URI next = requests.isEmpty() ? null : nodes.firstHint().orElse(null);
     if (next != null && Scout.hasRoom(linkOwner.dialer())) {
       forerunner =
@@ -208,7 +220,7 @@ public final class Link {
                 if (isServed) {
                   askToLeave();
                 } else {
-                  var _ = endHandover();
+                  endHandover();
                 }
               });
     }
@@ -218,11 +230,11 @@ public final class Link {
     send(RequestJson.encode(new Request.Leave(Protocol.NO_ID)));
   }
 
-  /** Returns the node at which the group is ready, if any. */
-  private @Nullable URI endHandover() {
-    URI prepared = forerunner == null ? null : forerunner.onLeft();
+  private void endHandover() {
+    if (forerunner != null) {
+      forerunner.close();
+    }
     forerunner = null;
-    return prepared;
   }
 
   private void hangUp() {
@@ -257,6 +269,9 @@ public final class Link {
   private void receive(byte[] json, long readNanos, AtomicLong progressNanos) {
     try {
       Response response = ResponseJson.decode(json, 0, json.length);
+      if (hasFollowedForerunner && response.id() == Forerunner.GROUP_ID) {
+        return;
+      }
       if (response instanceof Response.NodeLag(long millis)) {
         scouting.lookout.onLag(millis);
         return;

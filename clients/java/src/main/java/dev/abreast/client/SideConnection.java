@@ -21,7 +21,7 @@ abstract class SideConnection implements Environment.SocketListener {
   SideConnection(Environment environment, Link link, URI node) {
     this.node = node;
     this.link = link;
-    socket = environment.open(node, this);
+    socket = environment.open(link.urlAt(node), this);
   }
 
   /** The node would take the link. */
