@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.abreast.client.Environment;
-import dev.abreast.kit.history.Event;
+import dev.abreast.kit.history.Tap;
 import dev.abreast.protocol.ResponseJson;
 import dev.abreast.replication.feed.SimNetwork;
 import dev.abreast.replication.peer.Address;
@@ -105,8 +105,7 @@ final class ClientMachine implements Environment {
       long writtenMillis = ByteBuffer.wrap(frame).getLong();
       if (cluster.nowMillis() > writtenMillis) {
         // Its socket may stall, so old data is judged by the time at which the node wrote.
-        cluster.note(
-            Event.Kind.BACKLOG, user.number, Long.toString(cluster.nowMillis() - writtenMillis));
+        Tap.noteBacklog(listener, cluster.nowMillis() - writtenMillis);
       }
       listener.onMessage(json);
       user.afterMessage(ResponseJson.decode(json, 0, json.length), writtenMillis);
