@@ -7,7 +7,7 @@ That other node had often just started. Each resume also read its old rows again
 | --- | --- |
 | the stopping node sends its groups to a peer | Not built. Nodes talk only along the feed's tree, and the client chooses where it goes. |
 | a node notes its shared views, and evaluates them when it restarts | Not built. It would put users' parameters on disk, and helps neither a private view nor a new node. |
-| the client keeps the second connection as its own | Not built. It would save a handshake, but tokens, modifies and resumes would all need a second way in. |
+| the client keeps the second connection as its own | Not built [at first](#the-client-keeps-the-forerunners-connection). It would save a handshake, but tokens, modifies and resumes would all need a second way in. |
 | **a forerunner opens the groups, and the client then resumes as usual** | Chosen. Its rows are thrown away, so no promise rests on it. |
 
 The client asks the old node to close, and doesn't hang up, so that its open commits are answered first. It asks for a handover in its URL, so a node never waits for an old client.
@@ -42,3 +42,20 @@ Under `--subject-connections 1`, consoles were stale for 1.1 to 1.5 s in a rolli
 
 The `crowd` of `ShortRunTest` refuses and sheds nothing, since its nodes have about 50 groups each. One on six cores with `--voters=3 --replicas=0 --rate=800 --consoles=450 --overload-seconds=20`,
 and `-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=1` for the nodes, ended 1,167 groups and refused 5,676. No promise was broken.
+
+## The client keeps the forerunner's connection
+
+A rolling upgrade may cost 4,000 stale console-seconds, and each handover cost a console about 0.2 s. After the old node had closed, the client waited up to 50 ms, dialled, shook hands for TLS and presented its token, all on a node that was taking a crowd.
+We had rejected keeping the second connection, but [clients behind a load balancer](bugs/no-handover-behind-a-load-balancer.md) later had to do just that. Now all do, with no wait. The forerunner therefore names the client's zone and key, which it had left out behind load balancers too.
+
+Three voters with TLS shared four crowded cores, with freight's 3,000 consoles and 1,500 commits a second. Two of them were restarted in turn. The nodes had the same build in both runs, and only the bench's consoles differed. Each row is one run, with no violation.
+
+| Consoles | Moves | Stale console-seconds | For each move, s | Worst console, s |
+| --- | ---: | ---: | ---: | ---: |
+| dial again | 2,479 | 1,095 | 0.44 | 2.3 |
+| keep the connection | 2,496 | 314 | 0.13 | 0.7 |
+
+A gap remains, from the old node's close to the first push of the resumed group. Closing it would mean showing the forerunner's own rows, on which no promise rests today. We did not build that.
+
+The recorder counted a forerunner as another client. It now gives the socket to the real client once that uses it, so resumes are checked as before, and the simulation covers a path that only scripted cases had reached.
+One seed then failed, because the simulation noted a paused client's backlog under the wrong one of the two.
