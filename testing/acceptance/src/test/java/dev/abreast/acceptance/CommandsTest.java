@@ -124,6 +124,18 @@ class CommandsTest extends InShell {
   }
 
   @Test
+  void aBodysClaimsAndPageAreNotDroppedInSilence() throws Exception {
+    for (String field : List.of("\"as\":{\"sub\":\"ann\"}", "\"page\":{\"from\":0,\"rows\":1}")) {
+      Files.writeString(
+          shell.folder.resolve("body.json"),
+          "{%s,\"members\":{\"m\":{\"query\":\"RETURN 1\"}}}".formatted(field));
+      var query = shell.abreast("query", url, "--file", "body.json");
+      assertThat(query.exitCode()).isEqualTo(2);
+      assertThat(query.err()).contains("POST /v1/query");
+    }
+  }
+
+  @Test
   void aBodysRevisionAndClusterCount() throws Exception {
     shell.cluster(port, "--voters", 1);
     putTruck(1, "new");

@@ -52,6 +52,10 @@ final class Members {
     byte[] json = Files.readAllBytes(file);
     String cluster = Json.clusterNamedIn(json);
     Request.Query query = RequestJson.decodeQuery(json, 0, json.length, cluster);
+    if (query.as() != null || query.page() != null) {
+      throw new IllegalArgumentException(
+          "--file takes no \"as\" or \"page\"; send this body to POST /v1/query");
+    }
     return new Asked(withArguments(query.members()), query.freshness(), cluster);
   }
 
