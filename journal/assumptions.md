@@ -108,6 +108,7 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | [Rebalancing](rebalancing.md) | all nodes work out the same flows, and a client that can't move loses nothing | `RebalancingTest` and `ZonesTest`. A third of the simulation's random clusters move consoles all the time. It keeps about 60 bytes for each connection |
 | [A definition's error](member-errors.md) | no cut goes out by a member's old meaning or old error | each is checked before it is sent, which `NamesTest` tries. The names in use take 4 bytes each in a summary, and only defined ones count |
 | [The accept queue](accept-queue.md) | nothing reads a connection before it is set up, and a crowd ends | `ClientPortTest` and `AcceptQueueTest`. Only the order depends on it. It keeps about 150 bytes for each connection that waits, and those count among the node's connections |
+| [The gap between reads](read-gap.md) | nothing, since unread commits wait in the socket, in order, for 2 ms at most | `ReadGapTest` crosses it with pauses, long requests and closing. It keeps 21 bytes and one timer for each connection |
 | [A rarer `alive`](socket-budget.md#a-rarer-alive) | only a client that has offered to wait gets it, and none just after a request | `IdleTimersTest`, `SessionTest` and a protocol case. It keeps 8 bytes for each connection |
 
 ## Opening groups

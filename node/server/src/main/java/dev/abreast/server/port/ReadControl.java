@@ -69,6 +69,8 @@ final class ReadControl extends ChannelDuplexHandler implements MessageMemory.Ho
   /** How fast the partial request had come when it last stopped being read. */
   private double bytesPerNano;
 
+  private long bytesInRead;
+  private boolean isInGap;
   private boolean paused;
   private boolean awaitsShare;
   private boolean gaveUpShare;
@@ -98,6 +100,7 @@ final class ReadControl extends ChannelDuplexHandler implements MessageMemory.Ho
     }
     lastReadBytes = bytes.readableBytes();
     partialBytes += lastReadBytes;
+    bytesInRead += lastReadBytes;
     if (ofPartialRequest != null) {
       ofPartialRequest.noteProgress(lastReadBytes);
     }
@@ -194,6 +197,23 @@ final class ReadControl extends ChannelDuplexHandler implements MessageMemory.Ho
     return true;
   }
 
+  /**
+   * Leaves the socket unread for so long. A long read shows that the client is ahead of the node,
+   * and is followed by no gap.
+   */
+  void endRead(long gapNanos) {
+    if (gapNanos > 0 && bytesInRead < SHORT_BYTES && partialBytes == 0 && !isInGap) {
+      setInGap(true);
+      thread.schedule(gapNanos, () -> setInGap(false));
+    }
+    bytesInRead = 0;
+  }
+
+  private void setInGap(boolean isInGap) {
+    this.isInGap = isInGap;
+    channel.config().setAutoRead(mayRead());
+  }
+
   /** Has the handlers send this as the last answer, and frees what has been read of a request. */
   void refuse(Failure refusal) {
     channel.pipeline().fireUserEventTriggered(refusal);
@@ -215,7 +235,7 @@ final class ReadControl extends ChannelDuplexHandler implements MessageMemory.Ho
   }
 
   private boolean mayRead() {
-    return discarding || (!paused && !awaitsShare);
+    return discarding || (!paused && !awaitsShare && !isInGap);
   }
 
   private void askForShare() {
