@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -267,6 +268,27 @@ class ReplicaFilesTest {
         new BlockLog(folder).replayInto(recovered);
       }
       assertThat(recovered.head()).isEqualTo(voter.head());
+    }
+  }
+
+  @Test
+  void aReplicaThatStopsAfterMuchApplyingLeavesACheckpoint() throws Exception {
+    try (DataFolder folder = DataFolder.open(path);
+        Graph voter = new Graph()) {
+      folder.adopt("cluster");
+      var files = openObserved(folder, HEAP_BYTES, Runnable::run);
+      try (Graph graph = files.load(_ -> {})) {
+        Block block = voter.apply(0, List.of(CommitCodec.encode(Commit.of()))).block();
+        graph.replay(block);
+        // That is long, and a moment short of what is due by itself.
+        files.record(block, Duration.ofSeconds(2).toNanos());
+        assertThat(folder.checkpoints().isEmpty()).isTrue();
+
+        files.shortenReplay();
+        files.close();
+
+        assertThat(folder.checkpoints().isEmpty()).isFalse();
+      }
     }
   }
 
