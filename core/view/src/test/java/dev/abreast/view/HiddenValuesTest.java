@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -177,6 +179,37 @@ final class HiddenValuesTest {
       run(GRAPH, graph);
       assertThat(upkeep(text, 650, policies, tuning, graph, writes))
           .isEqualTo(upkeep(text, 750, policies, tuning, graph, writes));
+    }
+  }
+
+  @Test
+  void norDoesOneOfManyWhoseSievesAreTooSeldomOfUseToBeAsked() {
+    String text = "MATCH (:Depot {id: 1})<-[:AT]-(v:Depot) WHERE v.price > $guess RETURN v.id";
+    Policies policies = policies("this.owner = $auth.sub");
+    var planner = new Planner(ViewLimits.DEFAULT, Tuning.DEFAULT.withRows(0, 0), new Interest());
+    try (Graph graph = new Graph()) {
+      run(GRAPH, graph);
+      List<Watched> views = new ArrayList<>();
+      for (long guess : List.of(650L, 750L)) {
+        var query = new Member(text, Map.of("auth.sub", "ann", "guess", guess));
+        views.add(
+            new Watched(planner, planner.key(policies.applyTo(query, Policies.Use.OWN)), graph));
+        views.getLast().copies = 16;
+      }
+      Consumer<String> write =
+          statement -> {
+            run(statement, graph);
+            views.forEach(view -> {
+              var _ = view.catchUp();
+            });
+          };
+      for (int round = 0; round < 1500; round++) {
+        write.accept("MATCH (v:Depot {id: -1}) SET v.price = " + (round % 2 == 0 ? 900 : 1));
+      }
+      for (int round = 0; round < 10; round++) {
+        write.accept("MATCH (d:Depot {id: 1}) CREATE (d)<-[:AT]-(:Load {price: 700})");
+      }
+      assertThat(views.getFirst().advances).isEqualTo(views.getLast().advances);
     }
   }
 

@@ -26,6 +26,14 @@ public final class Sieve {
 
     /** Whether the views must hear of an event. */
     boolean passes(Event event, Sieve sieve);
+
+    /**
+     * The test of a label without which no element passes. Regions go by the values of any label,
+     * which a policy may hide, so this much is tested even where the sieve is not asked.
+     */
+    default @Nullable Load label() {
+      return null;
+    }
   }
 
   public final Test test;
