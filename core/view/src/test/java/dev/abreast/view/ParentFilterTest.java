@@ -230,6 +230,63 @@ final class ParentFilterTest {
     }
   }
 
+  @Test
+  void aSecondParentCostsLittleHoweverManyAreListed() {
+    assertThat(workWithAThousandListed(1) - workWithAThousandListed(0)).isLessThan(20_000);
+  }
+
+  /** A thousand tickets are in queue 0, and then join one that may be another. */
+  private static long workWithAThousandListed(long nextQueue) {
+    try (var world = new World(0, 0, BY_QUEUE, Tuning.DEFAULT.withRows(0, 0))) {
+      List<Change> changes = new ArrayList<>();
+      for (long id = 10; id < 1010; id++) {
+        changes.add(put("Ticket", id, Map.of("n", id)));
+        changes.add(link("Ticket", id, "FROM", "Customer", 0L, Map.of()));
+        changes.add(link("Ticket", id, "IN", "Queue", 0L, Map.of()));
+      }
+      world.write(changes);
+      Member query = member(OF_CUSTOMER + NEWEST, 9, 0);
+      world.write(List.of(put("User", 9L, Map.of()), put("Team", 9L, Map.of())));
+      Watched view = world.watch(world.key(query));
+      view.catchUp();
+      assertThat(world.explain(query)).contains(FILTERED);
+      changes.clear();
+      changes.add(link("User", 9L, "MEMBER", "Team", 9L, Map.of()));
+      for (long id = 10; id < 1010; id++) {
+        changes.add(link("Ticket", id, "IN", "Queue", nextQueue, Map.of()));
+        changes.add(put("Queue", id, Map.of()));
+        changes.add(link("Team", 9L, "CAN", "Queue", id, Map.of()));
+      }
+      changes.add(link("Ticket", 500L, "IN", "Queue", 500L, Map.of()));
+      world.write(changes);
+      assertThat(view.catchUp().rows()).containsExactly(List.of(500L));
+      return view.workWithParts();
+    }
+  }
+
+  /** Each would keep the list. */
+  @Test
+  void aHopFromManyHubsGetsNoFilter() {
+    try (var world =
+        new World(0, 0, Map.of("Ticket", IN_QUEUE, "Queue", "(this)" + GRANT), Tuning.DEFAULT)) {
+      for (long customer = 10; customer < 160; customer++) {
+        List<Change> changes = new ArrayList<>(List.of(put("Customer", customer, Map.of())));
+        for (long id = 100 * customer; id < 100 * customer + 100; id++) {
+          changes.add(put("Ticket", id, Map.of()));
+          changes.add(link("Ticket", id, "FROM", "Customer", customer, Map.of()));
+          changes.add(link("Ticket", id, "IN", "Queue", 0L, Map.of()));
+        }
+        world.write(changes);
+      }
+      String rest =
+          " WITH c SKIP 0 MATCH (c)<-[:FROM]-(t:Ticket {kind: $kind})-[:IN]->(q:Queue)" + NEWEST;
+      assertThat(world.explain(member("MATCH (c:Customer {id: $key})" + rest, 0, 10)))
+          .contains(FILTERED);
+      assertThat(world.explain(member("MATCH (c:Customer)" + rest, 0, 10)))
+          .doesNotContain(FILTERED);
+    }
+  }
+
   private static Change unlink(String label, long id, String type) {
     return new Change.Unlink(new EdgePattern(new VertexId(label, id), type, null, null));
   }

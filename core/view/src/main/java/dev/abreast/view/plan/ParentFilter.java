@@ -56,11 +56,17 @@ record ParentFilter(
 
   /** That of the first hop that can have one, if any. */
   static @Nullable ParentFilter of(Clause.Match match, List<Move> moves, Flow flow) {
-    if (!flow.isOutermost() || !flow.draft.canRelay) {
+    if (!flow.isOutermost()
+        || !flow.draft.canRelay
+        || match.conditions().stream().noneMatch(Expr.Exists.class::isInstance)) {
       return null;
     }
     Set<Variable> unbound = MoveOrder.newVariables(match);
-    for (Move move : moves) {
+    double rows = flow.spreads.of(flow.bindings().keySet());
+    // Each row that comes to the hop keeps the list.
+    for (int i = 0; i < moves.size() && rows <= CutVertices.MORE_ROWS; i++) {
+      Move move = moves.get(i);
+      rows = Math.max(rows, flow.spreads.of(move.target().variable()));
       unbound.remove(move.target().variable());
       if (move instanceof Move.SeekEdges seek) {
         unbound.remove(seek.left().variable());
@@ -117,12 +123,9 @@ record ParentFilter(
 
   private static Code isAmong(ForeignKey key, Code value, int ids) {
     return Code.over(
-        frame -> {
-          Object own = value.scalar().eval(frame);
-          var listed = (List<?>) requireNonNull(frame.get(ids));
-          frame.charge(ForeignKey.searches(own, listed));
-          return key.isAmong(own, listed);
-        },
+        frame ->
+            key.isAmong(
+                value.scalar().eval(frame), (List<?>) requireNonNull(frame.get(ids)), frame),
         value,
         Code.ofSlot(ids));
   }

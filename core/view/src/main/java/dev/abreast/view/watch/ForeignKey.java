@@ -5,6 +5,7 @@ import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
+import dev.abreast.view.eval.Frame;
 import dev.abreast.view.eval.Registers;
 import java.util.Collections;
 import java.util.List;
@@ -48,16 +49,29 @@ public record ForeignKey(Name type, Direction direction, Name label) {
     }
   }
 
-  /** At most how many searches {@link #isAmong} takes. */
-  public static int searches(@Nullable Object value, List<?> ids) {
-    return value instanceof Several ? ids.size() : 0;
-  }
-
-  /** Whether a value that it has read names one of some ids, which are in their total order. */
-  public boolean isAmong(@Nullable Object value, List<?> ids) {
+  /**
+   * Whether a value that it has read names one of some ids, which are in their total order. For
+   * several edges it goes through those or through the ids, whichever are fewer.
+   */
+  public boolean isAmong(@Nullable Object value, List<?> ids, Frame frame) {
     if (!(value instanceof Several(Snapshot graph, int near))) {
       return value != null && Collections.binarySearch(ids, value, Order.TOTAL) >= 0;
     }
+    // Edges come in an order that differs between nodes, and the work must not.
+    boolean isFound = false;
+    Cursor edges = graph.edges(near, type, direction, CURSOR.get());
+    for (int left = ids.size(); edges.next(); left--) {
+      frame.charge(1);
+      if (left == 0) {
+        return leadsToAny(graph, near, ids);
+      }
+      int far = edges.vertex();
+      isFound |= label.equals(graph.label(far)) && isAmong(graph.id(far), ids, frame);
+    }
+    return isFound;
+  }
+
+  private boolean leadsToAny(Snapshot graph, int near, List<?> ids) {
     for (Object id : ids) {
       int far = graph.findVertex(label, Objects.requireNonNull(id));
       boolean leaves = direction == Direction.OUT;
