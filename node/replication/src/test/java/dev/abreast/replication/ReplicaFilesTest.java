@@ -18,9 +18,13 @@ import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.replication.storage.BlockLog;
+import dev.abreast.replication.storage.CheckpointDraft;
 import dev.abreast.replication.storage.DataFolder;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,12 +36,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
 class ReplicaFilesTest {
@@ -288,6 +295,33 @@ class ReplicaFilesTest {
         files.close();
 
         assertThat(folder.checkpoints().isEmpty()).isFalse();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(60)
+  void aCopyTakesMemoryAsItArrivesOnlyIfItFitsTheNodesRoom(boolean fits) throws IOException {
+    try (DataFolder folder = DataFolder.open(path);
+        Graph peer = new Graph()) {
+      folder.adopt("cluster");
+      peer.apply(1, Commit.of());
+      var body = new ByteArrayOutputStream();
+      peer.checkpointForReplica().writeTo(Channels.newChannel(body));
+      var options = new GraphOptions(1000, 1 << 20, fits ? body.size() : body.size() - 1);
+      try (var files = new ReplicaFiles(folder, options, HEAP_BYTES, logWriter, _ -> {}, _ -> {})) {
+        try (CheckpointDraft copy = files.beginCopy("cluster")) {
+          copy.write(ByteBuffer.wrap(body.toByteArray()));
+          files.onCopyGrown(body.size());
+          files.replaceWith(copy, body.size());
+        }
+
+        var isLoadedAfterwards = new AtomicBoolean();
+        try (Graph graph = files.load(_ -> isLoadedAfterwards.set(true))) {
+          assertThat(graph.head()).isEqualTo(peer.head());
+          assertThat(isLoadedAfterwards.get()).isEqualTo(!fits);
+        }
       }
     }
   }
