@@ -95,6 +95,40 @@ class FlowControlTest {
     assertThat(backlog).hasSizeLessThan(10);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2600, 260, true",
+    "2600, 240, false",
+    "2200, 700, false",
+    "2000, 2900, false",
+    "2000, 3000, true"
+  })
+  void aLimitTakesAFifthMoreCommitsOrALagOfThreeSeconds(int rate, long lag, boolean isLimited) {
+    capacity = 100_000;
+    run(20, USUAL);
+    lagOfAll = lag;
+    assertThat(run(4, rate).refused > 0).isEqualTo(isLimited);
+  }
+
+  @Test
+  void aLongLagThatSoonPassesRefusesNothing() {
+    run(20, USUAL);
+    lagOfAll = 4000;
+    long refused = run(1.5, USUAL).refused;
+    lagOfAll = 0;
+    assertThat(refused + run(5, USUAL).refused).isZero();
+  }
+
+  @Test
+  void theLimitIsLiftedTwoSecondsAfterTheLastRefusal() {
+    run(20, USUAL);
+    run(30, 2 * USUAL);
+    assertThat(run(1.75, 0).refused).isZero();
+    assertThat(limit.rate()).isFinite();
+    run(0.5, 0);
+    assertThat(limit.rate()).isInfinite();
+  }
+
   @Test
   void aHotCommitOrAShortBurstRefusesNothing() {
     run(20, USUAL);
@@ -209,7 +243,7 @@ class FlowControlTest {
     run(20, USUAL);
     groupsOfEach *= 2;
     run(0.25, USUAL);
-    lagOfAll = 1000;
+    lagOfAll = 4000;
     assertThat(run(9, USUAL).refused).isZero();
   }
 
@@ -233,7 +267,7 @@ class FlowControlTest {
   @Test
   void aLoaderOfHugeCommitsIsNotRefused() {
     limit.setRate(100, 0);
-    for (long millis = 0; millis < 5000; millis += 25) {
+    for (long millis = 0; millis < 5000; millis += 20) {
       assertThat(limit.admits(1, millis)).isTrue();
       limit.take(1, 16_000);
     }
