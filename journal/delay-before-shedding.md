@@ -54,6 +54,23 @@ One voter had three cores of a crowded machine, and the generator three more. Re
 | 12,000 | 0.9.3 | 9,913 | 2,168 | 814 | 19,620 |
 | | 0.11.0 | 7,069 | 6,996 | 38,306 | 3,775 |
 | | the new rule, and only the limit of 64 | 7,314 | 0 | 1,616 | 17,737 |
+| 12,000, when the machine was quieter | 0.9.3 | 11,985 | 0 | 643 | 31,356 |
+| | both changes | 12,340 | 0 | 877 | 34,280 |
+
+In that last run the backlog of the cold start lasted about 20 s, against under 5 on 0.9.3, so acknowledgements had a p99 of 1,072 ms against 140. We did not trace that.
+
+Other loads ran in turn with 0.11.0 on one voter, and none ended a group. Each figure is one run's p99 in ms. Most of the new runs also had this release's other changes.
+
+| Load | 0.11.0 | New |
+| --- | --- | --- |
+| the control room at an eighth, with churn, on four cores | 42, 23 | 386, 21. In the first, acknowledgements took 311 |
+| the help desk, likewise | 26 | 22 |
+| videos in overload on three cores, ordinary groups | 268 | 83 |
+| the same, dear groups | 1,302 | 163 |
+| on two cores, ordinary groups | 184, 248 | 664, 826, 248, 233 |
+| the same, dear groups | 2,638, 3,289 | 429, 530, 636, 330 |
+
+Dear groups get three to five times as many pushes, probably because their totals have left the row views. On two cores, ordinary groups were clearly worse in two runs of four, and we don't know whether that is noise.
 
 ## Groups that return
 
