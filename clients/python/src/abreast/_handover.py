@@ -31,6 +31,8 @@ class Handover:
         # Its greeting and the time of that.
         self._greeted: tuple[Message, float] | None = None
         self._ids: list[int] = []
+        # The forerunner's groups whose snapshots have yet to arrive.
+        self._unready: set[int] = set()
         self._is_taken = self._is_waiting = False
         self._overlap = clock.Timer()
         self._greeting = clock.Timer()
@@ -41,7 +43,7 @@ class Handover:
         """`groups` has the requests that start them anew. With `offered`, the client may stay."""
         self.close()
         self._is_waiting = True
-        unready = set(groups)
+        unready = self._unready = set(groups)
 
         def dial_again() -> None:
             if offered:
@@ -111,8 +113,14 @@ class Handover:
         return to
 
     def take(self) -> tuple[Connection, Message, float] | None:
-        """The forerunner, its greeting and the age of that, if the client has left for it."""
+        """The forerunner, its greeting and the age of that, if the client has left for it.
+
+        Its answers would wait behind snapshots that have yet to arrive, so it then dials, if a
+        dial is sure to reach that node.
+        """
         if not (self._forerunner and self._is_overlapping and self._greeted):
+            return None
+        if self._unready and not self._greeted[0].get("shared_by"):
             return None
         taken, self._forerunner = self._forerunner, None
         self._is_taken = True

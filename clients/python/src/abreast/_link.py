@@ -277,7 +277,9 @@ class Link:
         self._enter("refused" if is_rejection else status, cause)
 
     def _dial_next(self, chosen: str | None, is_prepared: bool) -> None:
-        if is_prepared and (taken := self._handover.take()):
+        # The forerunner has an earlier token, which may be another user's.
+        lacks_token = self._tokens and not self._tokens.current
+        if is_prepared and not lacks_token and (taken := self._handover.take()):
             connection, hello, age_ms = taken
             self._adopt(connection).heard_at = clock.now()
             self._present(connection)  # The token may have changed since.

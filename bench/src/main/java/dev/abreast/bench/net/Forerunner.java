@@ -26,6 +26,7 @@ final class Forerunner implements Socket.Listener {
   private final Socket socket;
   private @Nullable Consumer<Boolean> onDone;
   private Response.@Nullable Hello greeting;
+  private boolean isReady;
 
   /** Who gets the socket's events, once it has been passed on. */
   private volatile Socket.@Nullable Listener heir;
@@ -42,6 +43,11 @@ final class Forerunner implements Socket.Listener {
   /** The greeting of its node, unless that has yet to come or has not served it. */
   Response.@Nullable Hello greeting() {
     return greeting;
+  }
+
+  /** Whether its snapshot has arrived, so that nothing would wait behind that. */
+  boolean isReady() {
+    return isReady;
   }
 
   /** Gives up the socket, on which its group soon ends. */
@@ -114,6 +120,7 @@ final class Forerunner implements Socket.Listener {
   }
 
   private void finish(boolean isServed) {
+    isReady = isServed;
     greeting = isServed ? greeting : null;
     if (onDone != null) {
       onDone.accept(isServed);

@@ -177,7 +177,7 @@ public final class Link {
     if (wasUp) {
       owner.onDown(stoppedNanos);
     }
-    if (prepared != null && hello != null && to == null && !narrow) {
+    if (prepared != null && hello != null && prepared.isReady() && to == null && !narrow) {
       forerunner = null;
       hasFollowedForerunner = true;
       Attempt next = new Attempt();
