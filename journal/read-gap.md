@@ -31,7 +31,7 @@ A voter and a replica shared five cores, with two writers, 9,000 commits a secon
 | control room | 0.83 | 0.70 | 1.97 | 1.85 | 15,100 | 11,500 |
 | help desk | 0.65 | 0.59 | 1.31 | 1.27 | 12,200 | 9,700 |
 
-With no such sleep, commits took 2.2 to 3.1 ms, there was hardly ever a gap, and nothing changed. **We did not run it at full size.** The rig has four writers that each write more often, so we expect a few tenths of a core, and no more.
+With no such sleep, commits took 2.2 to 3.1 ms, there was hardly ever a gap, and nothing changed. At full size it ran only together with other changes. The sockets took 0.1 to 0.3 cores less in three pairs of the control room and one of the arena, and the same in the help desk. That is no more than runs differ by.
 
 A writer that keeps 64 commits in flight pays for it. With the slow flush it made 4,331 a second against 4,525. Without, it made 13,224 against 12,935, in a run that sped up throughout.
 The peak rate of transfers on one voter was 151,000 against 153,000, in four periods each, which is within their noise.
