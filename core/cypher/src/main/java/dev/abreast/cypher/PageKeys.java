@@ -40,7 +40,15 @@ public final class PageKeys {
     boolean namesBoth =
         ENDS.stream()
             .allMatch(end -> calls.stream().anyMatch(call -> reads(call, List.of(end), query)));
-    return calls.stream().filter(call -> !namesBoth || reads(call, ENDS, query)).toList();
+    return calls.stream()
+        .filter(call -> reads(call, ENDS, query) || (!namesBoth && comparesVariables(call)))
+        .toList();
+  }
+
+  /** A side with no variable is neither a row's key nor a renamed end. */
+  private static boolean comparesVariables(Expr call) {
+    return call.children().stream()
+        .allMatch(side -> Parts.of(side).anyMatch(Expr.Variable.class::isInstance));
   }
 
   private static List<Expr> possibleKeys(Expr call, Query query) {
