@@ -60,6 +60,8 @@ The client still dials in two cases, both of which the first version got wrong.
 - The forerunner's snapshots have yet to arrive. With a group of 2 MB on a link of 1 Mbit/s, the resume and a commit waited behind one, and the console was stale for 12.6 s, against 0.2 s after a dial. Behind a load balancer it has no such choice.
 - The client has no token, because the old node has just refused it. The forerunner still has the one before, so a commit was applied as the former user.
 
+A client that is asked to move on within the first second ends the forerunner's groups at once. It used to forget them, so if it then stayed, its node kept every group twice.
+
 A gap remains, from the old node's close to the first push of the resumed group. Closing it would mean showing the forerunner's own rows, on which no promise rests today. We did not build that.
 
 The recorder counted a forerunner as another client. It now gives the socket to the real client once that uses it, so resumes are checked as before, and the simulation covers a path that only scripted cases had reached.

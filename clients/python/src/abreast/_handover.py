@@ -107,7 +107,7 @@ class Handover:
         to, self._destination = self._destination, None
         self._is_waiting = False
         if to:
-            self._overlap.set(_OVERLAP_MS, self._release)
+            self._overlap.set(_OVERLAP_MS, self.release)
         else:
             self.close()
         return to
@@ -133,6 +133,12 @@ class Handover:
             self.close()
         return held_room
 
+    def release(self) -> None:
+        """Ends the forerunner's groups, also if they are on the client's own connection."""
+        for group in self._ids if self._is_taken else []:
+            self._link.send(request(op="unsubscribe", id=group))
+        self.close()
+
     def close(self) -> None:
         self._overlap.cancel()
         self._greeting.cancel()
@@ -148,11 +154,6 @@ class Handover:
             or (link.node if link.shared_by > 1 else None)
             or (link.nodes.hint_besides(link.node) if is_redial else None)
         )
-
-    def _release(self) -> None:
-        for group in self._ids if self._is_taken else []:
-            self._link.send(request(op="unsubscribe", id=group))
-        self.close()
 
     @property
     def _is_overlapping(self) -> bool:

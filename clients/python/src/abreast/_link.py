@@ -319,7 +319,7 @@ class Link:
             connection.is_stopping = True
             self._handover.begin(self.node_name, self._session.served_groups())
         elif op == "hints" and message.get("move") and not connection.is_stopping:
-            self._handover.close()
+            self._handover.release()
             if offered := self.nodes.first_hint:
                 self._handover.begin(self.node_name, self._session.served_groups(), offered)
         self._session.on_message(message)
