@@ -206,6 +206,22 @@ final class ParentFilterTest {
     }
   }
 
+  /** The parents can't be listed before the row is known. */
+  @ParameterizedTest
+  @ValueSource(strings = {"t.kind", "i.kind"})
+  void aPathBeyondTheParentMayReadTheRow(String value) {
+    try (var world = new World(0, 24)) {
+      world.write(List.of(link("Team", 0L, "SUB", "Team", 1L, Map.of("kind", 1L))));
+      String path =
+          "(t)-[i:IN]->(:Queue)<-[:CAN]-(:Team)<-[:SUB*0.. {kind: %s}]-(:Team)<-[:MEMBER]-" + ME;
+      String text = OF_CUSTOMER + " WHERE EXISTS { " + path + " }" + NEWEST;
+      assertThat(world.explain(member(text.formatted("1"), 0, 0))).contains(FILTERED);
+      Member query = member(text.formatted(value), 0, 0);
+      assertThat(world.watch(world.key(query)).catchUp().toMemberResult())
+          .isEqualTo(world.expected(query));
+    }
+  }
+
   @Test
   void aHubThatWasCopiedForOtherQueriesHidesNoMove() {
     try (var world = new World(0, 0, BY_QUEUE, Tuning.small(0, 1000, 1000))) {

@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,8 +190,9 @@ record ParentFilter(
         return null;
       }
       Hop up = first.getFirst();
-      if (pattern.conditions().stream()
-          .flatMap(draft::within)
+      if (Stream.concat(
+              pattern.conditions().stream().flatMap(draft::within),
+              pattern.hops().stream().flatMap(hop -> SearchRules.needs(hop, draft).stream()))
           .anyMatch(List.of(row(), up.edge())::contains)) {
         return null;
       }
