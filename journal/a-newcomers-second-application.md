@@ -40,6 +40,9 @@ This is the first page of `search(a.title, $typed) ... ORDER BY title, id LIMIT 
 | `this.dept IN $auth.depts` | 10,330 | 3,702 |
 | `this.dept IN [(:Staff {id: $auth.sub})-[:MEMBER_OF]->(d:Dept) \| d.id]` | 828,565 | 4,044,592 |
 
-With the third and a test of the museum, a page of a common word took 0.6 to 1.6 s, and up to 13 MB. The cause was not traced. The manual offered these forms as equals, and now advises a claim for a large list.
+With the third and a test of the museum, a page of a common word took 0.6 to 1.6 s, and up to 13 MB. The manual offered these forms as equals, and now advises a claim for a large list.
+
+Both forms begin with the same seek in the teams' indexes, and a word whose matches come early costs about 1,400 under either. After a walk of thousands of rows, the view plans again with the fan-out that it has met.
+The seek then looks dearer than a scan of the label, though under a pattern that scan has to keep every vertex until the policy has passed. `MoveOrder` doesn't count that cost.
 
 The button for more rows also seemed to take 2 s under any policy. That was mostly the browser driver's click. Timed inside the page, with teams in a claim, it took 0.1 to 0.7 s.
