@@ -5,6 +5,8 @@ import dev.abreast.live.console.Lane;
 import dev.abreast.replication.peer.Fatal;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
@@ -80,9 +82,19 @@ final class SocketThread implements SessionThread {
 
   /** Runs what sets a new connection up, when it is its turn. Until then it is not read. */
   void startInTurn(Channel channel, Runnable setUp) {
+    // A reset is reported even for a connection that is not read.
+    var whileWaiting =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
+            drop(channel, problem);
+          }
+        };
+    channel.pipeline().addLast(whileWaiting);
     Runnable start =
         () -> {
           try {
+            channel.pipeline().remove(whileWaiting);
             setUp.run();
             channel.config().setAutoRead(true);
           } catch (RuntimeException | OutOfMemoryError problem) {

@@ -1,12 +1,15 @@
 package dev.abreast.server.port;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.peer.TlsFiles;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -21,6 +24,30 @@ import org.junit.jupiter.api.io.TempDir;
 class ClientPortTest extends WithBackend {
   private static final int LEAVING = 100;
   private static final int STAYING = 20;
+
+  @Test
+  void aConnectionThatIsResetWhileItWaitsIsClosedQuietly() {
+    var loop = new EmbeddedChannel();
+    var thread = new SocketThread(loop.eventLoop(), backend);
+    for (int i = 0; i < AcceptQueue.LEAST_IN_A_TURN; i++) {
+      thread.startInTurn(new EmbeddedChannel(), () -> {});
+    }
+    var reset = new EmbeddedChannel();
+    var staying = new EmbeddedChannel();
+    List<EmbeddedChannel> started = new ArrayList<>();
+    thread.startInTurn(reset, () -> started.add(reset));
+    thread.startInTurn(staying, () -> started.add(staying));
+
+    reset.pipeline().fireExceptionCaught(new IOException("Connection reset by peer"));
+    // This throws what has reached the end of the pipeline, which Netty would log as a warning.
+    reset.checkException();
+    loop.advanceTimeBy(1, MILLISECONDS);
+    loop.runPendingTasks();
+
+    assertThat(reset.isOpen()).isFalse();
+    assertThat(started).containsExactly(staying);
+    assertThat(staying.pipeline().toMap()).isEmpty();
+  }
 
   @Test
   void aCrowdIsServedWithNoHandshakeForThoseWhoHaveLeft(@TempDir Path folder) throws Exception {
