@@ -1,6 +1,6 @@
 # Figures of 0.11.0
 
-This repeats [the figures with churn](figures-with-churn.md), on the same rig, after the work on pacing and healing. No run had a violation. **None is of the release's last build:** all came before flow control's last two changes.
+This repeats [the figures with churn](figures-with-churn.md), on the same rig, after the work on pacing and healing. No run had a violation. The runs of the main job came before flow control's last two changes, and [the late runs](#late-runs) came after them.
 
 ## The main job
 
@@ -33,6 +33,26 @@ This is the quiet turn of `c74b3af0`. Cores are those of all four nodes, of 24.
 | Help desk, a push | the same, on 20.1 cores | the same | 23, 207 | engine 7.1, sockets 4.8, opening 3.8, applying, feed and Raft 2.5, collector 1.2 | the engine, since the acknowledgement takes 85 |
 | The worst hot commit | 574 and 716 ms | 45 ms, a bare broadcast | | not profiled | |
 | Connecting 40,000 | 7.6 and 16.9 s | 6 to 8 s, our estimate of the generator's own | not kept | | the help desk plans 10,000 texts |
+
+## Late runs
+
+`857a22af` has the release's engine. It ran on seed 86 with [policies](cheap-policies.md), in turn with `--sees-all`, which sends the same and applies none. Each first run shared its turn, and so its figure for the host, with the help desk's.
+
+| Workload | p50, p99 | Commits/s | Worst hot commit | Connect, s | Cores | Engine | Opening | Views, MB | Host, s |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| control room, seeing all | 18, 538 | 30,500 | 1,147 | 8.2 | 19.6 | 5.72 | 0.82 | 1,714 | 79 |
+| under policies | 15, 66 | 30,005 | 468 | 7.3 | 19.4 | 6.15 | 0.83 | 1,790 | 4 |
+| seeing all | 12, 48 | 29,999 | 359 | 7.0 | 18.7 | 5.53 | 0.80 | 1,713 | 1 |
+| under policies | 14, 77 | 30,001 | 477 | 7.6 | 19.4 | 6.12 | 0.83 | 1,791 | 1 |
+| seeing all | 12, 74 | 29,999 | 292 | 7.6 | 18.8 | 5.60 | 0.82 | 1,715 | 1 |
+| under policies | 15, 86 | 30,005 | 479 | 7.5 | 19.5 | 6.21 | 0.84 | 1,789 | 1 |
+| help desk, seeing all | 8,327, 14,230 | 26,009 | 23,495 | 17.9 | 22.9 | 5.61 | 8.10 | 4,342 | 79 |
+| under policies | 227, 4,106 | 30,013 | 58,589 | 31.5 | 23.1 | 5.36 | 8.75 | 9,038 | 4 |
+
+Policies cost the control room 0.7 cores in the two quiet pairs, and flow control refused none of its commits. The help desk did not fit the rig either way, because of [one panel](filtering-by-parents.md).
+So we ran the plain help desk on seed 87, to see whether the last commits had hurt it. Its p99 was 436 and 95 on `2820aa9e`, against 366 and 146 on the final commit, which shows no difference.
+
+[The figures of 0.11.1](figures-0.11.1.md) and [those of row views](row-views-at-full-size.md) have more runs of the release itself.
 
 ## What stands in the way
 

@@ -42,6 +42,8 @@ Version 0.2.0 ran on a quieter host, where every system was quicker and Zero kep
 grew from 27 to 51 times. At 100 consoles it stayed at 4.6: a tenth of PostgreSQL's 15 ms is less than Abreast's own
 median. One voter alone had a median of 1.7 ms there against 2.3 for three, so the quorum is not what stands in the way.
 
+[The figures of 0.11.1](figures-0.11.1.md#against-other-systems) repeat the comparison.
+
 ## Where the comparison is uneven
 
 In the peers' favour:
