@@ -28,3 +28,16 @@ The bench can't mend that, since only the node knows whether the data had change
 It waits half a second at most, since the redefined member may be the one that makes it late. After two redefinitions in a row, or a new token, `first` is as before.
 
 **This makes the figure truer, and no console fresher.** The time to open the new views and send every group whole is the same.
+
+## Results
+
+These are single runs at 200M edges, with both changes.
+
+| | 0.11.0 | Now |
+| --- | ---: | ---: |
+| With about 11,000 commits waiting: the fewest answers in any of the next five seconds | 36 | 25,909 |
+| The same: void commits | 35,402 | about 4,000 |
+| At 20,000 commits a second: stale console-seconds, with those that were dated before the event | 81,700 | 19,000 |
+
+The first two rows come from the leader's refusal, and the last mostly from the truer `first`. It is still nine times the budget: opening about 68,000 views and sending 40,000 whole groups takes six nodes over two seconds.
+Sending only the redefined members, or opening their views before the definitions apply, would cut that. Both change the protocol.
