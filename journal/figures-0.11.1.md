@@ -4,7 +4,7 @@ The rig and the command are those of [the figures with churn](figures-with-churn
 No run had a violation, or a refused or lost console. Times are in ms unless a unit is given, and cores and memory are those of all four nodes.
 
 "Host" is the seconds for which the host kept the machine's cores waiting during a turn, with its start. Each table of a new seed ran on another machine of the same kind, and their speeds differ.
-Every run of the control room at 20M edges had commits fail with ["Event exists"](event-exists.md): 1 to 17 where it kept up, and up to 234 where it fell behind. The exception is 0.9.3's first, in which 715,883 failed for reasons that we did not count.
+Every run of the control room at 20M edges had commits fail with ["Event exists"](event-exists.md): 1 to 9 where it kept up, and up to 234 where it fell behind. The exception is 0.9.3's first, in which 715,883 failed for reasons that we did not count.
 
 ## The main job
 
@@ -67,6 +67,24 @@ These are the second runs of the control room and the arena and freight, and the
 | The worst hot commit | 345, 734, 2,753, 142 and 260 ms, in the order above | 45 ms, a bare broadcast | the median of three took 254, 97, 674, 142 and 212 | not profiled | not traced |
 | Connecting 40,000 | 7.7, 17.9, 24.3, 12.8 and 8.2 s | 6 to 8 s, our estimate of the generator's own | not kept | | the help desk plans 10,000 texts |
 
+## 200M edges
+
+This is the control room on `4a48beee` and seed 97, with 113M vertices. One run of 60 s had the leader killed halfway, and then one of 30 s had no fault. The host kept the cores waiting for 31 and 6 s.
+The earlier figures are [those from before 0.10.0](figures-with-churn.md#200m-edges), which also counts the limits. They were not run in turn with these.
+
+| Phase | Took | Earlier | Limit | Typical, slowest 1% | Where the time went |
+| --- | --- | --- | --- | --- | --- |
+| Import | 70 s | 71 s | 40 s | | sorting 7 s, building 3 and writing 8; the rest is mostly reading |
+| Start a cluster on that folder | 80 and 66 s | 84 to 107 s | about 25 s | | not traced |
+| Connect 40,000 | 8.4 and 8.2 s | 8.4 to 8.9 s | 6 to 8 s | | |
+| **The main job** | **all 30,000 a second, on 15.4 cores** | 15.1 cores, and a p99 of 236 | 7 for a push | **7.0, 27** | sockets 4.4 cores, applying 2.7, the engine 2.4, the feed and Raft 2.3, deciders 1.6, opening 1.0. The acknowledgement's p99 is 26 |
+| The worst hot commit | 190 | 233 | 45 | | |
+| Kill the leader | all fresh after 5.0 s | 4.8 s | 0.8 s | 12, 1,569 over the minute | answers paused for 648. Its 9,974 consoles moved, and there were 12,086 moves in all |
+| That voter, started 5 s later | ready after 34.5 s | 44 s | 1 s to read its checkpoint | | not traced |
+
+The largest node took 21 GiB. In the run with the kill, the worst hot commit took 6,357, three commits failed with `query_failed`, and 14,707 were refused as `overloaded` and sent again. The other run had no such failure or refusal.
+**This one run meets the target of a p99 of 100 on 17 cores.** We don't know which change took away the earlier run's tail, or whether it was the machine's.
+
 ## Against other systems
 
 `bench/peers/run --seconds 8` ran each case three times in turn on `22b104c1`, whose engine is still that of 0.11.0. The host was quiet, at about 1 s a turn or less.
@@ -87,7 +105,7 @@ We did not run 0.2.0 in turn, so we can't say whether any of that is ours. Zero 
 ## What stands in the way
 
 - **The arena and freight meet the target of a p99 of 50 on 17 cores. The control room and the help desk miss both halves.** Only the arena's hot commit is under 200, and no workload connects in 6 s.
-- **The control room has nothing to spare.** It fell seconds behind in three of this release's six runs at 20M edges, once with almost no wait for the host. Its commits then queue, while consoles stay within 0.4 s of the acknowledgements.
+- **The control room has nothing to spare.** It fell seconds behind in three of this release's six runs at 20M edges, once with almost no wait for the host. Its commits then queue, while 99% of the pushes stay within 0.4 s of the acknowledgements.
 - **The help desk now fits under its policies,** with half the memory for views, after [filtering by parents](filtering-by-parents.md). Its worst hot commit still takes 3 to 8 s.
 - **The other workloads cost what they did on 0.11.0.** The plain help desk's views take about 5% more memory. The sockets' cost shows no change above the noise.
 - **On a busy host, 0.11.0's arena ended thousands of groups** and took 19 to 22 s for a hot commit, in [two runs](row-views-at-full-size.md). [Shedding now waits](delay-before-shedding.md).
