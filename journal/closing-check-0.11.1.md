@@ -85,6 +85,8 @@ It was running, and about a thousand revisions behind. We did not find the cause
 The audit tries no command twice, so it stopped recording with commits in flight, and then reported 15 failed checks. It prints nothing about having stopped early.
 The wrong revisions begin at 60,421 of 60,469, in the record's last two seconds. That revision is a commit which had been sent again just before the end, and which the audit's model therefore lacks. We did not go through each later breach.
 
+A second run on the same commit, alone and on a quieter machine, finished with 67,879 revisions and 166,444 pushes. All 60 checks held, and each saw its planted bug. That does not explain the refusal.
+
 ## Earlier runs, and what they flagged
 
 With other seeds, the rig had run whole on 8bfc5f63 and 722ee781, and in part on 001a4e42, with 253,404 revisions in all. `testing/audit/full` held on 8bfc5f63, and `testing/audit/run` with the options above on 722ee781. Other tests shared the cores throughout, with a load of up to 140 on 32.
