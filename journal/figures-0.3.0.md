@@ -55,3 +55,34 @@ Seeds 120 to 139 were new, and were ranked on one thread at 2M edges. The four s
 
 The game and the support desk at first never finished. When a node said that it lagged, every console of the generator opened a
 second connection, and its processes ran out of files. The generator now bounds those connections.
+
+## Routes and maps
+
+These ran on release 0.3.0 and the same kind of machine, with the generator on 8 other cores. Each ran three times, and the cells give the range. No run had a
+violation or a lost console. [Routes](../docs/benchmarking.md#workloads) has 10,000 consoles, 100,000 depots and 1,000 changes of cost a second, and its
+hub is on about 550 routes. Trucks has 40,000 consoles, a million trucks and 20,000 moves a second, which make 86,000 pushes a second.
+
+```sh
+export WARMUP=10 MEASURE=30 NODE_CORES=0-23 BENCH_CORES=24-31
+WORKLOAD=routes EDGES=400000 CONSOLES=10000 RATE=1000 REPLICAS=0 bench/run
+WORKLOAD=trucks EDGES=1000000 CONSOLES=40000 RATE=20000 bench/run
+```
+
+| workload | nodes | `fresh_ms` p50 | `fresh_ms` p99 | closing or opening the hub, at worst | cores, all nodes | largest node |
+| --- | --- | --- | --- | --- | --- | --- |
+| routes | three voters on 24 cores | 6.3 to 6.8 | 17 to 18 | 77 to 87 | 5.4 to 5.7 | 1.9 GiB |
+| routes | one voter on 8 cores | 6.3 to 7.0 | 33 to 38 | 178 to 220 | not measured | 3.6 GiB |
+| trucks | three voters and a replica on 24 cores | 3.9 to 4.2 | 11 to 12 | no hub | 10.4 to 10.5 | 1.6 GiB |
+
+## Losing a node
+
+These figures are of release 0.3.0. When the leader was killed under freight with 40,000 consoles, in one run, commits paused for 486 ms. Its 9,900 consoles were up to date
+on other nodes after 2.0 s.
+
+For the next table, three voters ran in network namespaces on one machine, and each fault struck the leader five times.
+
+| The leader | What follows |
+| --- | --- |
+| is killed | commits pause for 79 to 155 |
+| is paused or cut off | commits pause for 728 to 868 |
+| has a link of 8 Mbit/s, or loses 30% of its packets | another voter leads after 1.8 to 3.3 s |
