@@ -11,6 +11,7 @@ import dev.abreast.graph.memory.Scale;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
@@ -65,6 +66,36 @@ final class SequencerTest {
     assertThat(leader.finish()).isEqualTo(1);
     assertThat(returned(last)).isEqualTo(2L * COMMITS);
     assertThat(counts.voids.sum()).isZero();
+  }
+
+  @Test
+  void commitsThatARedefinitionHasOutdatedVoidNoOthers() {
+    long old = define("RETURN 1");
+    long current = define("RETURN 2");
+    List<List<Outcome>> outdated = new ArrayList<>();
+    List<Outcome> last = List.of();
+    for (int i = 0; i < COMMITS; i++) {
+      outdated.add(leader.submit(countByName(old), 0));
+      last = leader.submit(countByName(current), 0);
+    }
+
+    assertThat(leader.finish()).isEqualTo(1);
+    assertThat(outdated).containsOnly(List.of(Definitions.OUTDATED));
+    assertThat(returned(last)).isEqualTo((long) COMMITS);
+    assertThat(counts.voids.sum()).isZero();
+  }
+
+  private long define(String text) {
+    Definition query = new Definition.Query(new Member(text), true);
+    leader.submit(CommitCodec.defining(Map.of("a", query), false), 0);
+    leader.finish();
+    return leader.graph.definitions().revision();
+  }
+
+  private static byte[] countByName(long definitionsRevision) {
+    var codec = new CommitCodec();
+    codec.expandedAt(definitionsRevision, null);
+    return codec.finish(cypher(COUNT));
   }
 
   @Test
