@@ -161,7 +161,8 @@ final class ReadSetTest {
 
   private Ruling decide(Commit commit) {
     var shared =
-        new Decider.Shared(graph.queryIndexes(), new QueryShare(), () -> 1, UUID::randomUUID, () -> 0);
+        new Decider.Shared(
+            graph.queryIndexes(), new QueryShare(), () -> 1, UUID::randomUUID, () -> 0);
     Footing footing = Footing.on(graph.standing(), graph.queryIndexes());
     return requireNonNull(
         new Decider(shared).decide(CommitCodec.encode(commit), footing, 0, false));

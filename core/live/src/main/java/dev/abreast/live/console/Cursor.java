@@ -49,6 +49,9 @@ final class Cursor {
   /** Whether the console holds this roster at {@link #revision}, as far as anyone can tell. */
   private boolean inStep;
 
+  /** While it is not in step, what it holds is known to be right before this revision. */
+  private long outdatedFrom;
+
   private long modifies;
   private boolean modified;
 
@@ -122,6 +125,7 @@ final class Cursor {
     modifies++;
     modified = true;
     inStep = false;
+    outdatedFrom = 0;
   }
 
   /**
@@ -133,6 +137,13 @@ final class Cursor {
     fingerprint = nextFingerprint;
     versions = null;
     inStep = false;
+  }
+
+  /** Learns from its next cut, which it won't push since a revision has redefined some members. */
+  void passOver(Cut cut, long redefinedAt) {
+    if (inStep && versions != null) {
+      outdatedFrom = Math.min(redefinedAt, Math.min(cut.first(), cut.revision() + 1));
+    }
   }
 
   /** Learns from a cut that is not newer what a resumed console holds. */
@@ -218,7 +229,7 @@ final class Cursor {
     }
     long first = Protocol.NONE;
     if (revision != Protocol.NONE && (anyMember || modified)) {
-      first = inStep ? Math.clamp(cut.first(), revision + 1, cut.revision()) : revision + 1;
+      first = Math.clamp(inStep ? cut.first() : outdatedFrom, revision + 1, cut.revision());
     }
     long version = modified ? modifies : Protocol.NONE;
     if (versions == null) {
@@ -238,6 +249,7 @@ final class Cursor {
     revision = cut.revision();
     versions = cut.versions();
     inStep = true;
+    outdatedFrom = 0;
     modified = false;
     return writer.end();
   }
