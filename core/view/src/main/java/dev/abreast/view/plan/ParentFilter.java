@@ -137,7 +137,7 @@ record ParentFilter(
             && exists.body().clauses().getFirst() instanceof Clause.Match pattern
             && pattern.barrier().isOpen()
             && pattern.nodes().stream().noneMatch(node -> node.bound() && node.label() != null)
-            && leavesHub()
+            && leavesHub(exists)
             && mayGoFirst(exists)) {
           ParentFilter found =
               exists.body().imports().contains(row())
@@ -156,13 +156,15 @@ record ParentFilter(
     }
 
     /**
-     * Behind a barrier, a view would keep every row of its hub. Otherwise it keeps many only if few
-     * pass, which it learns from a long walk.
+     * Behind a barrier, a view would keep every row of its hub, and a row's own policy may hide
+     * most. Otherwise the filter pays only if few pass, which a view learns from a long walk.
      */
-    private boolean leavesHub() {
+    private boolean leavesHub(Expr.Exists test) {
       Statistics statistics = draft.statistics;
+      boolean isPolicyOfRow =
+          test.body().imports().contains(row()) && match.barrier().policies().contains(test);
       double expected =
-          match.barrier().hides(row())
+          isPolicyOfRow || match.barrier().hides(row())
               ? statistics.typicalDegree(move.near().label(), move.hop().types(), move.directions())
               : 0;
       return !move.closes()

@@ -158,10 +158,15 @@ public final class RowPlan {
     throw new IllegalStateException("a source has no vertex");
   }
 
-  /** Whether the operators have found a better start than the hubs that its views would rank. */
+  /**
+   * Whether the operators have found a better start than the hubs that its views would rank, or
+   * keep only the best of the rows that a policy allows, where its views would keep them all.
+   */
   public boolean isOutdoneBy(Plan operators) {
-    return ranking != null
-        && driver != null
+    if (ranking == null) {
+      return operators.filtersByParents();
+    }
+    return driver != null
         && ((expectsManyDrivers && !operators.indexes().isEmpty())
             || operators.ranksApartFrom(driver.legs.type(0), driver.legs.direction(0)));
   }
