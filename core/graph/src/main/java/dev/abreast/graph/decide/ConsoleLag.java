@@ -29,6 +29,16 @@ public record ConsoleLag(
         Math.max(worstMillis, other.worstMillis));
   }
 
+  /**
+   * Leaves out late nodes that are under a tenth of all. Among hundreds some are always late, and
+   * their consoles can move to the others.
+   */
+  ConsoleLag withoutStragglers() {
+    return lateNodes > 0 && 10 * lateNodes < servingNodes
+        ? new ConsoleLag(nodes, servingNodes, 0, groups, 0)
+        : this;
+  }
+
   /** Whether most nodes are late. One of several never counts as most. */
   boolean isWidespread() {
     return 2 * lateNodes > servingNodes && lateNodes >= Math.min(2, nodes);

@@ -97,7 +97,8 @@ final class FlowControl {
    * @param offered a running total
    * @param admitted the same
    */
-  double tick(long nowMillis, ConsoleLag consoles, long waitMillis, long offered, long admitted) {
+  double tick(long nowMillis, ConsoleLag reported, long waitMillis, long offered, long admitted) {
+    ConsoleLag consoles = reported.withoutStragglers();
     long lagMillis =
         Math.min(
             MOST_LAG_MILLIS,

@@ -20,6 +20,7 @@ class FlowControlTest {
   private final Queue<ConsoleLag> reports = new ArrayDeque<>();
   private int capacity = 2400;
   private int groupsOfEach = 1000;
+  private int nodes = 4;
 
   /** A lag that one node, or each, has whatever the commits do. */
   private long lagOfOne;
@@ -70,7 +71,11 @@ class FlowControlTest {
 
   private void tick(long lag) {
     ConsoleLag each = ConsoleLag.of(groupsOfEach, lag);
-    reports.add(ConsoleLag.of(groupsOfEach, lag + lagOfOne).plus(each).plus(each).plus(each));
+    ConsoleLag all = ConsoleLag.of(groupsOfEach, lag + lagOfOne);
+    for (int node = 1; node < nodes; node++) {
+      all = all.plus(each);
+    }
+    reports.add(all);
     ConsoleLag heard = reports.size() > 2 ? reports.remove() : ConsoleLag.NONE;
     limit.setRate(flow.tick(nowMillis, heard, waitMillis, offered, admitted), nowMillis);
   }
@@ -98,6 +103,25 @@ class FlowControlTest {
     lagOfAll = 0;
     refused += run(5, USUAL).refused + run(0.25, 4 * USUAL).refused + run(10, USUAL).refused;
     assertThat(refused).isZero();
+  }
+
+  @Test
+  void aStragglerAmongManyNodesRefusesNothingEvenAsTheLoadBegins() {
+    nodes = 100;
+    run(20, 0);
+    lagOfOne = 1000;
+    assertThat(run(60, USUAL).refused).isZero();
+  }
+
+  @Test
+  void aSurgeIsRefusedAmongManyNodesToo() {
+    nodes = 100;
+    lagOfOne = 1000;
+    run(20, USUAL);
+    run(15, 2 * USUAL);
+    Result steady = run(45, 2 * USUAL);
+    assertThat(steady.worst).isLessThan(1000);
+    assertThat(steady.admittedPerSecond).isGreaterThan(0.9 * capacity);
   }
 
   @Test
