@@ -36,7 +36,7 @@ Three kinds of write need no search, and the first two no wake:
 
 ## Measured
 
-[Performance](../docs/performance.md#routes-and-maps) has the latencies. On one node, a view counts 88 KB, nine times less than
+[The figures of 0.3.0](figures-0.3.0.md#routes-and-maps) have the latencies. On one node, a view counts 88 KB, nine times less than
 before. A change still makes 36 advances, of which 96% alter nothing. That is far from the 3 for each push that other members keep to,
 but they are cheap: in a profile, searches took over half of the time spent on views, and repairs about an eighth.
 
