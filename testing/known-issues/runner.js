@@ -9,7 +9,18 @@ const { PORT, setting, list } = require("./lib/harness");
 
 const PORTS_FOR_EACH = 50;
 const LONGEST_MS = 600_000;
-const OUTCOMES = { fails: "showed a bug", holds: "showed no bug", broke: "could not be set up" };
+const OUTCOMES = {
+  fails: "showed a bug",
+  holds: "showed no bug",
+  broke: "could not be set up",
+  hung: "did not end",
+  unloadable: "did not load",
+};
+const LABELS = {
+  repeated: "To be repeated alone",
+  missed: "Missed by timing",
+  unexpected: "UNEXPECTED",
+};
 const [expected, ...named] = process.argv.slice(2);
 const jobs = setting("JOBS", Math.min(Math.ceil(os.availableParallelism() * 0.75), 10));
 const logs = fs.mkdtempSync(path.join(os.tmpdir(), `abreast-${path.basename(process.cwd())}-`));
@@ -26,17 +37,12 @@ const fitForCi = () =>
     .flatMap(scriptsOf)
     .filter((script) => !isMarked(script, "Not in CI:"));
 
-function isExcused(script, outcome) {
-  if (!setting("EXCUSE_TIMING")) return false;
-  if (isMarked(script, "Depends on timing.")) return true;
-  return outcome === "broke" && isMarked(script, "Its scene depends on timing.");
-}
+const hasFragileScene = (script) =>
+  isMarked(script, "Its scene depends on timing.") || isMarked(script, "Depends on timing.");
 
-/** Runs one script, prints its outcome, and gives "expected", "excused" or "unexpected". */
-async function judge(script, port) {
-  const log = path.join(logs, `${script.replaceAll("/", "-")}.log`);
+/** Runs one script, and gives its outcome and what it printed. */
+async function play(script, port, log) {
   const out = fs.openSync(log, "w");
-  const began = Date.now();
   const child = spawn(process.execPath, [script], {
     env: { ...process.env, PORT: `${port}` },
     stdio: ["ignore", out, out],
@@ -45,33 +51,43 @@ async function judge(script, port) {
   const [code] = await once(child, "exit");
   fs.closeSync(out);
   const output = fs.readFileSync(log, "utf8");
-  // Exit status 1 with no verdict means that the script did not load, which is no matter of timing.
-  if (code === 1 && !/^The bug showed\.$/m.test(output)) {
-    console.log(`UNEXPECTED: ${script} did not load\n${output}`);
-    return "unexpected";
-  }
-  const outcome = ["holds", "fails"][code] ?? "broke";
+  if (child.killed) return { outcome: "hung", output };
+  // Node itself exits with 1 if it can't load a script.
+  if (code === 1 && !/^The bug showed\.$/m.test(output)) return { outcome: "unloadable", output };
+  return { outcome: ["holds", "fails"][code] ?? "broke", output };
+}
+
+/** Plays a script, prints its outcome, and gives "expected" or a key of `LABELS`. */
+async function judge(script, port, isRepeat) {
+  const name = `${script.replaceAll("/", "-")}${isRepeat ? ".repeat" : ""}.log`;
+  const began = Date.now();
+  const { outcome, output } = await play(script, port, path.join(logs, name));
   const line = `${script} ${OUTCOMES[outcome]} (${Math.round((Date.now() - began) / 1000)} s)`;
   if (outcome === expected) {
     console.log(line);
     return "expected";
   }
-  const excused = isExcused(script, outcome);
-  console.log(`${excused ? "Excused by timing" : "UNEXPECTED"}: ${line}\n${output}`);
-  return excused ? "excused" : "unexpected";
+  let verdict = "unexpected";
+  if (outcome === "broke" && !isRepeat && hasFragileScene(script)) verdict = "repeated";
+  if (outcome === "holds" && isMarked(script, "Depends on timing.")) verdict = "missed";
+  console.log(`${LABELS[verdict]}: ${line}\n${output}`);
+  return verdict;
 }
 
 async function main() {
   const waiting = named.length > 0 ? named.flatMap(scriptsOf) : fitForCi();
-  const counts = { expected: 0, excused: 0, unexpected: 0 };
+  const scripts = { expected: [], repeated: [], missed: [], unexpected: [] };
   const work = async (slot) => {
-    while (waiting.length > 0) counts[await judge(waiting.shift(), PORT + PORTS_FOR_EACH * slot)]++;
+    for (let script = waiting.shift(); script; script = waiting.shift()) {
+      scripts[await judge(script, PORT + PORTS_FOR_EACH * slot, false)].push(script);
+    }
   };
   await Promise.all(list(jobs, work));
-  const summary = Object.entries(counts).map(([kind, count]) => `${count} ${kind}`);
+  for (const script of scripts.repeated) scripts[await judge(script, PORT, true)].push(script);
+  const summary = Object.entries(scripts).map(([verdict, { length }]) => `${length} ${verdict}`);
   console.log(`Outcomes: ${summary.join(", ")}. The logs are in ${logs}`);
-  if (counts.expected === 0) console.log("No script had its expected outcome, so the run fails.");
-  process.exitCode = counts.unexpected === 0 && counts.expected > 0 ? 0 : 1;
+  if (scripts.expected.length === 0) console.log("No script had its expected outcome.");
+  process.exitCode = scripts.unexpected.length === 0 && scripts.expected.length > 0 ? 0 : 1;
 }
 
 main();
