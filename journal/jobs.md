@@ -37,4 +37,4 @@ So a vertex of fixed size stays, and the job counts only while it is there. That
 **An old command can't see a job.** Run again after a new one had adopted its bookmark, it would have applied every line twice. So such jobs reserve the label `_Import`.
 Likewise a guard on the absence of `["_Import","loading"]` fails while a job closes the graph, which keeps an old follower waiting.
 
-`ImportAllowance` stays for levels 9 and 10, whose logs need it to replay. `abreast update` still keeps its place in a vertex.
+`ImportAllowance` stays for levels 9 and 10, whose logs need it to replay. `abreast update` kept its place in a vertex [until 0.12.0](bugs/update-loses-its-place.md).

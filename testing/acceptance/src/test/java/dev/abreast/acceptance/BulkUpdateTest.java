@@ -2,14 +2,17 @@ package dev.abreast.acceptance;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.acceptance.Shell.Program;
 import dev.abreast.client.Client;
 import dev.abreast.client.CommitBuilder;
 import dev.abreast.cypher.bulk.BulkStatement;
+import dev.abreast.model.Job;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
 import dev.abreast.transfer.BulkUpdate;
+import dev.abreast.transfer.JobRecords;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +24,6 @@ import org.junit.jupiter.api.Test;
 
 final class BulkUpdateTest extends InShell {
   private static final String COUNT_UP = "SET t.n = coalesce(t.n, 0) + 1";
-  private static final String PASSED = "MATCH (b:_Update) RETURN sum(b.passed)";
 
   @AutoClose
   private final Client client =
@@ -91,6 +93,42 @@ final class BulkUpdateTest extends InShell {
         .contains("500 vertices");
     assertThat(row("MATCH (t) RETURN count(t), sum(t.n), max(t.n)"))
         .containsExactly(500L, 500L, 1L);
+  }
+
+  @Test
+  void noStatementMeetsItsPlaceAndAnEmptiedGraphStartsItAfresh() throws Exception {
+    shell.loneVoter("data", port);
+    String trucks = "UNWIND range(1, 200) AS i CREATE (t:Truck {id: i, axles: 120 - i})-[:IN]->(t)";
+    String[] counting = {"MATCH (t:Truck)", COUNT_UP + ", t.load = 40 / t.axles"};
+    run(trucks);
+    assertRefused("at the id 120", counting);
+    run("MATCH (n) DETACH DELETE n");
+    run(trucks);
+    assertRefused("at the id 120", counting);
+
+    run("MATCH (n) WHERE NOT (n)--() DELETE n");
+    run("MATCH (t:Truck) SET t.axles = 2");
+    assertThatThrownBy(() -> run("CREATE (:_Update {id: 'of an earlier release'})"))
+        .hasMessageContaining("reserved");
+    update(counting).result();
+
+    assertThat(row("MATCH (t) RETURN sum(t.n), max(t.n)")).containsExactly(200L, 1L);
+    assertThat(JobRecords.readAll(client)).isEmpty();
+  }
+
+  @Test
+  void aRunThatBeganBeforeAnotherEndedChangesNothing() throws Exception {
+    shell.loneVoter("data", port);
+    run("CREATE (:Truck {id: 1})");
+    long beganMillis = System.currentTimeMillis();
+    update("MATCH (t:Truck)", COUNT_UP).result();
+
+    var statement = BulkStatement.parse("MATCH (t:Truck)\n" + COUNT_UP);
+    var late = new BulkUpdate(client, statement, Map.of(), null, _ -> {});
+    assertThatThrownBy(() -> late.run(beganMillis, _ -> {})).hasMessageContaining("has ended");
+
+    update("MATCH (t:Truck)", COUNT_UP).result();
+    assertThat(row("MATCH (t) RETURN t.n")).containsExactly(2L);
   }
 
   @Test
@@ -206,7 +244,7 @@ final class BulkUpdateTest extends InShell {
   }
 
   @Test
-  void itDeletesFromAGraphThatHasNoRoomForItsBookmark() throws Exception {
+  void itDeletesFromAFullGraph() throws Exception {
     Program node = shell.loneVoter("data", port);
     for (int first = 0; first < 40_000; first += 2000) {
       run("UNWIND range(1, 2000) AS i CREATE (:Scan {id: %d + i, at: i})".formatted(first));
@@ -231,7 +269,7 @@ final class BulkUpdateTest extends InShell {
   }
 
   @Test
-  void itEndsOnlyOnceItsBookmarkIsGone() throws Exception {
+  void itEndsOnlyOnceItsJobHas() throws Exception {
     Program node = shell.loneVoter("data", port);
     run("CREATE (:Truck {id: 1})");
     CountDownLatch hasFailed = new CountDownLatch(1);
@@ -244,13 +282,13 @@ final class BulkUpdateTest extends InShell {
               Map.of(),
               null,
               line -> {
-                if (line.contains("_Update")) {
+                if (line.contains("has yet to end")) {
                   hasFailed.countDown();
                 }
               });
       var running =
           new FutureTask<>(() -> {
-            update.run(_ -> node.process().destroyForcibly().onExit().join());
+            update.run(0, _ -> node.process().destroyForcibly().onExit().join());
             return true;
           });
       Thread.startVirtualThread(running);
@@ -274,10 +312,10 @@ final class BulkUpdateTest extends InShell {
       client.commit(some.build()).join();
     }
     for (int round = 0; round < 3; round++) {
-      long enough = (Long) row(PASSED).getFirst() + 20_000;
+      long enough = batches() + 400;
       List<Program> rivals =
           List.of(update("MATCH (t:Truck)", COUNT_UP), update("MATCH (t:Truck)", COUNT_UP));
-      Shell.await(() -> (Long) row(PASSED).getFirst() > enough);
+      Shell.await(() -> batches() > enough);
       if (round == 1) {
         killLeader();
       }
@@ -292,6 +330,10 @@ final class BulkUpdateTest extends InShell {
     assertThat(last.err()).contains("Going on");
     assertThat(row("MATCH (t) RETURN count(t), sum(t.n), max(t.n)"))
         .containsExactly(trucks, trucks, 1L);
+  }
+
+  private long batches() {
+    return JobRecords.readAll(client).stream().mapToLong(Job::position).sum();
   }
 
   private void killLeader() throws Exception {

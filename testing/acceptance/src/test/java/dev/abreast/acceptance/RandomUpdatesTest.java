@@ -117,7 +117,7 @@ final class RandomUpdatesTest extends InShell {
     var small =
         new BulkStatement(
             whole.identity(), whole.parameterNames(), whole.placeName(), whole.plans(), batchSize);
-    new BulkUpdate(client, small, Map.of(), null, _ -> {}).run(_ -> {});
+    new BulkUpdate(client, small, Map.of(), null, _ -> {}).run(System.currentTimeMillis(), _ -> {});
   }
 
   private static String statement(RandomUpdates drawn) {

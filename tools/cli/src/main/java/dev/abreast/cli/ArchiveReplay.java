@@ -3,6 +3,8 @@ package dev.abreast.cli;
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Head;
+import dev.abreast.graph.apply.BlockJobSteps;
+import dev.abreast.model.JobStep;
 import dev.abreast.replication.archive.Archive;
 import dev.abreast.replication.archive.BlockStream;
 import dev.abreast.replication.archive.Moment;
@@ -18,7 +20,7 @@ record ArchiveReplay(Archive archive, @Nullable Moment after, Moment until) {
 
   interface Visitor {
     /** The graph has this revision, and the one before. */
-    void visit(Graph graph, long revision, long timeMillis) throws IOException;
+    void visit(Graph graph, long revision, long timeMillis, List<JobStep> steps) throws IOException;
   }
 
   /** Returns the range in words. {@code missing} hears of each stretch that the archive lacks. */
@@ -50,11 +52,13 @@ record ArchiveReplay(Archive archive, @Nullable Moment after, Moment until) {
         BlockStream blocks = span.blocks()) {
       for (Block block; until.includes(graph.head()) && (block = blocks.next()) != null; ) {
         graph.replay(block);
+        List<List<JobStep>> steps = BlockJobSteps.of(block);
         long time = block.timeMillis();
         for (long revision = block.firstRevision(); revision <= block.lastRevision(); revision++) {
           if (until.includes(revision, time)
               && (after == null || !after.includes(revision, time))) {
-            visitor.visit(graph, revision, time);
+            visitor.visit(
+                graph, revision, time, steps.get((int) (revision - block.firstRevision())));
           }
         }
       }

@@ -65,7 +65,7 @@ final class HistoryCommand implements Callable<Integer> {
     VertexId vertex = new VertexId(label, parseId());
     String range =
         new ArchiveReplay(Archive.open(folder), after, until)
-            .run((graph, revision, time) -> list(graph, revision, time, vertex), this::warn);
+            .run((graph, revision, time, _) -> list(graph, revision, time, vertex), this::warn);
     System.err.printf(
         "Revisions that changed %s %s: %,d%n", Table.plain(vertex.toString()), range, listed);
     return isWhole ? Exit.OK : Exit.FAILED;

@@ -14,7 +14,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "jobs",
-    description = "Lists the unfinished imports, restores and followers, or gives some of them up.",
+    description =
+        "Lists the unfinished imports, restores, updates and followers, or gives some of them up.",
     footer = {"  abreast jobs", "  abreast jobs --abandon follow-abreast"})
 final class JobsCommand implements Callable<Integer> {
   @Option(

@@ -6,6 +6,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Author;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.JobStep;
 import dev.abreast.replication.archive.Archive;
 import dev.abreast.replication.archive.Moment;
 import dev.abreast.transfer.Diff;
@@ -122,8 +123,9 @@ final class UndoCommand implements Callable<Integer> {
     String range =
         new ArchiveReplay(archive, after, until)
             .run(
-                (graph, revision, _) -> {
-                  if ((run == null || run.takes(graph, revision)) && isChosen(graph, revision)) {
+                (graph, revision, _, steps) -> {
+                  if ((run == null || run.takes(graph, revision, steps))
+                      && isChosen(graph, revision, steps)) {
                     diffs.add(new Diff(graph, revision));
                   }
                 },
@@ -140,10 +142,10 @@ final class UndoCommand implements Callable<Integer> {
     return diffs;
   }
 
-  private boolean isChosen(Graph graph, long revision) {
+  private boolean isChosen(Graph graph, long revision, List<JobStep> steps) {
     Author author = graph.authorOf(revision);
     return (by == null || by.equals(author.subject()) || by.equals(author.user()))
-        && (update == null || Diff.isOfUpdate(graph, revision, update));
+        && (update == null || Diff.isOfUpdate(graph, revision, steps, update));
   }
 
   private int undo(List<Diff> diffs, Graph copy, @Nullable Consumer<Commit> cluster)

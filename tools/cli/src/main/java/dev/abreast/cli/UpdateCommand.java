@@ -6,6 +6,7 @@ import dev.abreast.cypher.bulk.BulkStatement;
 import dev.abreast.graph.Graph;
 import dev.abreast.transfer.BulkUpdate;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,11 +70,13 @@ final class UpdateCommand implements Callable<Integer> {
           System.out.print(UndoCommand.describe(update.tryOn(copy), true));
         }
       } else {
-        update.run(matched -> {
-          System.out.printf(
-              "Ran the statement for %,d %s%n", matched, matched == 1 ? "vertex" : "vertices");
-          Exit.requireWritten();
-        });
+        update.run(
+            ManagementFactory.getRuntimeMXBean().getStartTime(),
+            matched -> {
+              System.out.printf(
+                  "Ran the statement for %,d %s%n", matched, matched == 1 ? "vertex" : "vertices");
+              Exit.requireWritten();
+            });
       }
     }
     return Exit.OK;

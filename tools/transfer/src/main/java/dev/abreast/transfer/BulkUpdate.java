@@ -7,7 +7,6 @@ import dev.abreast.cypher.bulk.BulkPlan;
 import dev.abreast.cypher.bulk.BulkStatement;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -19,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
@@ -34,9 +32,6 @@ public final class BulkUpdate {
   private static final int BATCH = 50;
 
   private static final int BATCH_ONE_BY_ONE = 4;
-
-  /** In a full graph, a batch must free more room than its bookmark takes. */
-  private static final int BATCH_WHEN_FULL = 1000;
 
   private static final int IN_FLIGHT = 32;
 
@@ -57,14 +52,11 @@ public final class BulkUpdate {
   private final String name;
   private final Consumer<String> report;
   private final UpdatePlanner planner;
+  private final UpdateJob job;
   private final Queue<Sent> inFlight = new ArrayDeque<>();
   private int fullSize;
   private int size;
-  private boolean isMakingRoom;
   private long applied;
-
-  /** Whether a commit has shown that the graph has had a bookmark with this name. */
-  private boolean hasBeenStored;
 
   /**
    * Prepares an update.
@@ -86,50 +78,65 @@ public final class BulkUpdate {
     String defaultName = UUID.nameUUIDFromBytes(asked).toString();
     this.name = name != null ? name : defaultName;
     planner = new UpdatePlanner(client, statement, params, defaultName);
+    job = new UpdateJob(client, this.name);
   }
 
-  /** Runs it, or the rest of it, and tells {@code done} how many vertices have matched. */
-  public void run(Announcement done) throws IOException {
+  /**
+   * Runs it, or the rest of it, and tells {@code done} how many vertices have matched.
+   *
+   * @param beganMillis when the user asked for it. It doesn't repeat a run that has ended since
+   */
+  public void run(long beganMillis, Announcement done) throws IOException {
     HalfLoads.requireNone(client);
-    UpdateBookmark at = UpdateBookmark.read(client, name);
-    if (at == null) {
-      at = begin();
-    } else if (at.isFinished()) {
+    job.take(beganMillis, this::requirePlan, this::reportStart);
+    UpdateBookmark at = job.read();
+    if (at.isFinished()) {
       report.accept("An interrupted run had done all of this update, so this one changes nothing");
-    } else {
+    } else if (!at.place().isEmpty()) {
       report.accept("Going on with an interrupted run, after %,d vertices".formatted(at.passed()));
     }
-    UpdatePages pages = null;
-    while (!at.isFinished()) {
-      // Another run may have moved the bookmark, with another statement.
-      BulkPlan plan = planner.planFrom(at);
-      if (pages == null || !pages.plan().equals(plan)) {
-        pages = new UpdatePages(client, plan, params);
-        fullSize = batchSize(plan);
-        size = fullSize;
-      }
-      UpdateBookmark end = sendFrom(at, pages);
-      if (end != null && !end.isStored()) {
-        done.make(0);
-        return;
-      }
-      if (end != null) {
-        var _ = tryTo(end.moveTo(end.finished(), List.of()));
-      }
-      // Whatever follows a refused batch fails its guard.
-      while (!inFlight.isEmpty()) {
-        var _ = inFlight.remove().answer.handle((_, _) -> true).join();
-      }
-      at = reread(at);
+    if (!at.isFinished()) {
+      at = finishFrom(at);
     }
     done.make(at.matched());
     forget(at);
   }
 
+  private void requirePlan(UpdateBookmark at) {
+    if (!at.isFinished()) {
+      var _ = planner.planFrom(at);
+    }
+  }
+
+  private void reportStart(Committed start) {
+    report.accept(
+        "To take this update back: abreast undo ARCHIVE --after %d --update %s"
+            .formatted(start.revision(), name.matches("[\\w.-]+") ? name : "NAME"));
+  }
+
+  private UpdateBookmark finishFrom(UpdateBookmark start) {
+    UpdatePages pages = new UpdatePages(client, planner.planFrom(start), params);
+    fullSize = batchSize(pages.plan());
+    size = fullSize;
+    UpdateBookmark at = start;
+    while (!at.isFinished()) {
+      UpdateBookmark end = sendFrom(at, pages);
+      if (end != null) {
+        inFlight.add(new Sent(client.commit(job.move(end, end.finished(), List.of())), List.of()));
+        var _ = awaitAllBut(0);
+      }
+      // Whatever follows a refused batch fails its check of the job.
+      while (!inFlight.isEmpty()) {
+        var _ = inFlight.remove().answer.handle((_, _) -> true).join();
+      }
+      at = job.read();
+    }
+    return at;
+  }
+
   /** Says what {@link #run} would change. It changes only {@code copy}, a copy of the graph. */
   public DiffSummary tryOn(Graph copy) {
-    UpdateBookmark stored = UpdateBookmark.read(client, name);
-    UpdateBookmark at = stored == null ? UpdateBookmark.start(name) : stored;
+    UpdateBookmark at = job.peek();
     if (at.isFinished()) {
       return new DiffSummary();
     }
@@ -143,40 +150,17 @@ public final class BulkUpdate {
   }
 
   /**
-   * Stores a new bookmark by itself, so that no batch that a killed run has sent can apply once a
-   * later run has ended. Only where there is no room does it leave that to the first batch.
-   */
-  private UpdateBookmark begin() {
-    UpdateBookmark start = UpdateBookmark.start(name);
-    var _ = planner.planFrom(start);
-    try {
-      tryTo(start.create())
-          .ifPresent(done ->
-              report.accept(
-                  "To take this update back: abreast undo ARCHIVE --after %d --update %s"
-                      .formatted(done.revision(), name.matches("[\\w.-]+") ? name : "NAME")));
-    } catch (CompletionException e) {
-      if (failureOf(e).code() != ErrorCode.GRAPH_FULL) {
-        throw e;
-      }
-      return start;
-    }
-    hasBeenStored = true;
-    return reread(start);
-  }
-
-  /**
-   * Deletes the bookmark, however long that takes. If it were left, the same command would next do
-   * nothing, and after an error a script might run the whole update again.
+   * Ends the job, however long that takes. If it were left, the same command would next do nothing,
+   * and after an error a script might run the whole update again.
    */
   private void forget(UpdateBookmark finished) {
     while (true) {
       try {
-        var _ = tryTo(finished.delete());
+        job.end(finished);
         return;
       } catch (CompletionException e) {
         ErrorCode code = failureOf(e).code();
-        report.accept("All is done, but the _Update vertex " + name + " has yet to be deleted");
+        report.accept("All is done, but the job " + UpdateJob.nameOf(name) + " has yet to end");
         if (!code.isTransient()
             && code != ErrorCode.OUTCOME_FORGOTTEN
             && code != ErrorCode.EXPIRED) {
@@ -204,7 +188,7 @@ public final class BulkUpdate {
         if (batch.size() >= size) {
           at = send(at, List.copyOf(batch), passed, pages);
           batch.clear();
-          if (!awaitAllBut(isMakingRoom ? 0 : IN_FLIGHT)) {
+          if (!awaitAllBut(IN_FLIGHT)) {
             return null;
           }
         }
@@ -219,7 +203,7 @@ public final class BulkUpdate {
       UpdateBookmark at, List<Entry> batch, long passed, UpdatePages pages) {
     long matched = at.matched() + batch.stream().mapToLong(entry -> entry.matches().size()).sum();
     UpdateBookmark moved = at.movedTo(pages.plan(), batch.getLast().place(), passed, matched);
-    inFlight.add(new Sent(client.commit(at.moveTo(moved, pages.changesFor(batch))), batch));
+    inFlight.add(new Sent(client.commit(job.move(at, moved, pages.changesFor(batch))), batch));
     return moved;
   }
 
@@ -232,8 +216,6 @@ public final class BulkUpdate {
         onRefused(sent.entries, failureOf(e));
         return false;
       }
-      hasBeenStored = true;
-      isMakingRoom = false;
       size = Math.min(++applied % IN_FLIGHT == 0 ? size + 1 : size, fullSize);
     }
     return true;
@@ -243,48 +225,20 @@ public final class BulkUpdate {
     boolean isOfData = OF_THE_DATA.contains(failure.code());
     if (isOfData && batch.size() > 1) {
       size = batch.size() / 2;
-    } else if (failure.code() == ErrorCode.GRAPH_FULL && !isMakingRoom) {
-      isMakingRoom = true;
-      size = BATCH_WHEN_FULL;
-    } else if (failure.code() == ErrorCode.GUARD_FAILED) {
-      hasBeenStored = true;
-    } else {
-      String id = new String(ValueJson.encode(batch.getFirst().id()), UTF_8);
-      String advice =
-          failure.code() == ErrorCode.GRAPH_FULL
-              ? "\nAn update needs room for its bookmark too, so make a small delete with `abreast commit`"
-              : "";
+    } else if (failure.code() != ErrorCode.GUARD_FAILED) {
+      String place = "";
+      if (isOfData && !batch.isEmpty()) {
+        place = "at the id " + new String(ValueJson.encode(batch.getFirst().id()), UTF_8) + ", ";
+        UpdateBookmark at = job.read();
+        if (at.place().isEmpty()) {
+          job.end(at);
+        }
+      }
       throw new AbreastException(
           failure.code(),
-          "%s%s%s\nThe same command goes on from here. If you change its statement or parameters, add --name %s"
-              .formatted(
-                  isOfData ? "at the id " + id + ", " : "", failure.message(), advice, name));
+          "%s%s\nThe same command goes on from here. If you change its statement or parameters, add --name %s"
+              .formatted(place, failure.message(), name));
     }
-  }
-
-  /** If its guard fails, another run has come first. */
-  private Optional<Committed> tryTo(Commit commit) {
-    try {
-      return Optional.of(client.commit(commit).join());
-    } catch (CompletionException e) {
-      if (failureOf(e).code() != ErrorCode.GUARD_FAILED) {
-        throw e;
-      }
-      return Optional.empty();
-    }
-  }
-
-  private UpdateBookmark reread(UpdateBookmark last) {
-    if (!last.isStored() && !hasBeenStored) {
-      return last;
-    }
-    UpdateBookmark found = UpdateBookmark.read(client, name);
-    if (found == null) {
-      throw new AbreastException(
-          ErrorCode.GUARD_FAILED,
-          "another run has finished this update, or its _Update vertex was deleted; the same command would now start afresh");
-    }
-    return found;
   }
 
   static Failure failureOf(RuntimeException thrown) {

@@ -7,11 +7,13 @@ import dev.abreast.graph.Graph;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
+import dev.abreast.model.JobStep;
 import dev.abreast.model.VertexId;
 import dev.abreast.transfer.Elements.Adjacency;
 import dev.abreast.transfer.Elements.State;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -54,8 +56,11 @@ public final class Diff {
   }
 
   /** Whether a revision was a step of the bulk update with this name. */
-  public static boolean isOfUpdate(Graph graph, long revision, String name) {
-    return !graph.effectsOn(new VertexId(UpdateBookmark.LABEL, name), revision).isEmpty();
+  public static boolean isOfUpdate(Graph graph, long revision, List<JobStep> steps, String name) {
+    String job = UpdateJob.nameOf(name);
+    return steps.stream()
+            .anyMatch(step -> !(step instanceof JobStep.Check) && step.name().equals(job))
+        || !graph.effectsOn(new VertexId(UpdateBookmark.LABEL, name), revision).isEmpty();
   }
 
   public boolean isEmpty() {

@@ -16,11 +16,15 @@ import java.util.stream.Stream;
  */
 public record FirstLook(long revision, List<LoadRecord> records) {
   public static FirstLook at(Client client) {
-    long revision = client.query(Map.of("q", new Member("RETURN 1"))).join().revision();
+    long revision = revisionOf(client);
     return new FirstLook(
         revision,
         Stream.concat(LegacyImports.read(client).stream(), LoadRecord.readAll(client).stream())
             .toList());
+  }
+
+  static long revisionOf(Client client) {
+    return client.query(Map.of("q", new Member("RETURN 1"))).join().revision();
   }
 
   /** The step by which the runs that have begun so far learn of the end of this job. */
@@ -30,12 +34,11 @@ public record FirstLook(long revision, List<LoadRecord> records) {
 
   /**
    * The step that fails if the job has ended since this look. It throws if the job ended earlier,
-   * but after this process began. A time from a clock that is ahead says nothing.
+   * but after this process began.
    */
   JobStep requireNoEnd(Client client, String name) {
-    long endMillis = JobRecords.endMillis(client, name).orElse(0);
-    if (endMillis > ManagementFactory.getRuntimeMXBean().getStartTime()
-        && endMillis <= System.currentTimeMillis()) {
+    if (JobRecords.hasEndedSince(
+        client, name, ManagementFactory.getRuntimeMXBean().getStartTime())) {
       throw LoadRun.overtaken();
     }
     return new JobStep.CheckNotEnded(name, revision);

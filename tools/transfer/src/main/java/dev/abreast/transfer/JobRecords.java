@@ -8,7 +8,6 @@ import dev.abreast.model.Member;
 import dev.abreast.protocol.JobListing;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a cluster's {@link Job}s. */
@@ -31,12 +30,12 @@ public final class JobRecords {
     }
   }
 
-  /** The time with which a job last ended, if the cluster remembers one. */
-  static OptionalLong endMillis(Client client, String name) {
+  /** Whether the cluster remembers such an end. A time from a clock that is ahead says nothing. */
+  static boolean hasEndedSince(Client client, String name, long millis) {
     return rows(client, JobListing.ENDED).stream()
         .filter(row -> name.equals(row.getFirst()))
         .mapToLong(row -> (Long) requireNonNull(row.getLast()))
-        .findAny();
+        .anyMatch(end -> end > millis && end <= System.currentTimeMillis());
   }
 
   private static List<List<@Nullable Object>> rows(Client client, Member listing) {

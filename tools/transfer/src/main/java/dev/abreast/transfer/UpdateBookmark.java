@@ -1,27 +1,17 @@
 package dev.abreast.transfer;
 
-import dev.abreast.client.Client;
 import dev.abreast.cypher.bulk.BulkPlan;
 import dev.abreast.cypher.bulk.BulkStatement;
-import dev.abreast.model.Change;
-import dev.abreast.model.Commit;
-import dev.abreast.model.Guard;
-import dev.abreast.model.Update;
-import dev.abreast.model.VertexId;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The vertex in which a {@link BulkUpdate} keeps its place. Each batch moves it from where that
- * batch begins to where it ends, and applies only if it is there. So no vertex comes twice,
- * whatever became of earlier batches, and however many runs there are at once.
+ * How far a {@link BulkUpdate} has come, as its {@link UpdateJob} keeps it.
  *
- * @param run tells this update from an earlier one with the same name
+ * @param batches the job's position
  * @param place as {@link UpdatePages} names the last vertex that it has passed. It is empty at
  *     first
  * @param leader whose place that is. It is null at first, and in the first format
@@ -30,23 +20,17 @@ import org.jspecify.annotations.Nullable;
  */
 record UpdateBookmark(
     String name,
-    String run,
+    long batches,
     List<?> place,
     @Nullable Leader leader,
     long passed,
     long matched,
-    State state) {
+    boolean isFinished) {
+  /** Releases before 0.12.0 kept it in a vertex with this label, under the same names. */
   static final String LABEL = BulkStatement.BOOKMARK_LABEL;
 
   /** Release 0.9.0 wrote the first, which has no leader. */
   private static final long FORMAT = 2;
-
-  enum State {
-    /** The graph doesn't have it yet. Its first move creates it. */
-    UNSTORED,
-    RUNNING,
-    FINISHED
-  }
 
   /**
    * The vertex that leads a statement.
@@ -86,86 +70,40 @@ record UpdateBookmark(
   }
 
   static UpdateBookmark start(String name) {
-    return new UpdateBookmark(
-        name, UUID.randomUUID().toString(), List.of(), null, 0, 0, State.UNSTORED);
+    return new UpdateBookmark(name, 0, List.of(), null, 0, 0, false);
   }
 
-  static @Nullable UpdateBookmark read(Client client, String name) {
-    String query =
-        "MATCH (b:"
-            + LABEL
-            + " {id: $name}) RETURN b.format, b.run, b.place, b.passed, b.matched, b.finished, b.leader";
-    List<List<@Nullable Object>> rows = Loader.rows(client, query, Map.of("name", name));
-    if (rows.isEmpty()) {
-      return null;
-    }
-    List<@Nullable Object> row = rows.getFirst();
-    Leader leader = Leader.from(row.get(6));
-    if (row.get(0) instanceof Long format
+  /** Reads back its {@link #entries}. */
+  static UpdateBookmark of(String name, long batches, Map<?, ?> entries) {
+    Leader leader = Leader.from(entries.get("leader"));
+    if (entries.get("format") instanceof Long format
         && (format == 1 || format == FORMAT)
-        && row.get(1) instanceof String run
-        && row.get(2) instanceof List<?> place
-        && row.get(3) instanceof Long passed
-        && row.get(4) instanceof Long matched
-        && row.get(5) instanceof Boolean isFinished
-        && Objects.equals(row.get(6), leader == null ? null : leader.stored())) {
-      State state = isFinished ? State.FINISHED : State.RUNNING;
-      return new UpdateBookmark(name, run, place, leader, passed, matched, state);
+        && entries.get("place") instanceof List<?> place
+        && entries.get("passed") instanceof Long passed
+        && entries.get("matched") instanceof Long matched
+        && entries.get("finished") instanceof Boolean isFinished
+        && Objects.equals(entries.get("leader"), leader == null ? null : leader.stored())) {
+      return new UpdateBookmark(name, batches, place, leader, passed, matched, isFinished);
     }
     throw new IllegalArgumentException(
-        new VertexId(LABEL, name) + " was edited, or written by a later release; use that release");
-  }
-
-  boolean isStored() {
-    return state != State.UNSTORED;
-  }
-
-  boolean isFinished() {
-    return state == State.FINISHED;
+        "the record of the update %s was edited, or written by another program or a later release; use that release, or another --name"
+            .formatted(TextFile.shown(name)));
   }
 
   UpdateBookmark movedTo(BulkPlan plan, List<?> nextPlace, long nowPassed, long nowMatched) {
     return new UpdateBookmark(
-        name, run, nextPlace, Leader.of(plan), nowPassed, nowMatched, State.RUNNING);
+        name, batches + 1, nextPlace, Leader.of(plan), nowPassed, nowMatched, false);
   }
 
   UpdateBookmark finished() {
-    return new UpdateBookmark(name, run, place, leader, passed, matched, State.FINISHED);
+    return new UpdateBookmark(name, batches + 1, place, leader, passed, matched, true);
   }
 
-  Commit create() {
-    return moveTo(this, List.of());
-  }
-
-  Commit moveTo(UpdateBookmark next, List<Change> batch) {
-    List<Change> changes = new ArrayList<>(batch);
-    changes.add(next.put());
-    return new Commit(List.of(isCurrent()), changes);
-  }
-
-  Commit delete() {
-    return new Commit(List.of(isCurrent()), List.of(new Change.Delete(vertex())));
-  }
-
-  private Guard isCurrent() {
-    return isStored() ? new Guard.Exists(vertex(), position()) : new Guard.Absent(vertex());
-  }
-
-  /** The properties that tell where it is. */
-  private Map<String, @Nullable Object> position() {
-    Map<String, @Nullable Object> properties =
-        new HashMap<>(Map.of("run", run, "place", place, "finished", isFinished()));
-    properties.put("leader", leader == null ? null : leader.stored());
-    return properties;
-  }
-
-  private Change put() {
-    Map<String, @Nullable Object> properties = position();
-    properties.putAll(Map.of("format", FORMAT, "passed", passed, "matched", matched));
-    return new Change.Put(vertex(), Update.setting(properties));
-  }
-
-  private VertexId vertex() {
-    return new VertexId(LABEL, name);
+  Map<String, @Nullable Object> entries() {
+    Map<String, @Nullable Object> entries =
+        new HashMap<>(Map.of("format", FORMAT, "place", place, "finished", isFinished));
+    entries.putAll(Map.of("passed", passed, "matched", matched));
+    entries.put("leader", leader == null ? null : leader.stored());
+    return entries;
   }
 }

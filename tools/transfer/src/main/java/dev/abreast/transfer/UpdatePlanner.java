@@ -54,7 +54,7 @@ final class UpdatePlanner {
                     + " goes through the vertices of "
                     + at.leader()
                     + ", and this statement doesn't. Keep that vertex as it was, and put new tests in WHERE")
-            + ", or delete its _Update vertex to start again from the first vertex");
+            + ", or start again from the first vertex under another --name");
   }
 
   /** Whether a bookmark's place means the same for a plan as for the run that left it. */

@@ -4,6 +4,8 @@ import dev.abreast.graph.Graph;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Guard;
+import dev.abreast.model.Job;
+import dev.abreast.model.JobStep;
 import dev.abreast.model.VertexId;
 import dev.abreast.transfer.Elements.State;
 import java.util.HashMap;
@@ -12,12 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Picks one run of a bulk update from a replay. Later runs of the same statement have the same
- * name, so it ends where its bookmark is deleted.
+ * name, so it ends where its job does, or where an earlier release has deleted its bookmark.
  */
 public final class UpdateRun {
   private final String name;
   private final VertexId bookmark;
   private @Nullable State lastPlace;
+  private @Nullable Job lastJob;
   private boolean hasEnded;
 
   public UpdateRun(String name) {
@@ -26,12 +29,24 @@ public final class UpdateRun {
   }
 
   /** Whether a revision is a step of this run. It must be given each in turn. */
-  public boolean takes(Graph graph, long revision) {
-    if (hasEnded || !Diff.isOfUpdate(graph, revision, name)) {
+  public boolean takes(Graph graph, long revision, List<JobStep> steps) {
+    if (hasEnded || !Diff.isOfUpdate(graph, revision, steps, name)) {
       return false;
     }
     lastPlace = new Elements(graph.pin(revision)).of(bookmark);
-    hasEnded = lastPlace == null;
+    String job = UpdateJob.nameOf(name);
+    if (steps.stream().anyMatch(step -> step instanceof JobStep.End && step.name().equals(job))) {
+      lastJob = null;
+      hasEnded = true;
+    } else if (steps.isEmpty()) {
+      hasEnded = lastPlace == null;
+    } else {
+      lastJob =
+          graph.jobs().all().stream()
+              .filter(each -> each.name().equals(job))
+              .findAny()
+              .orElse(null);
+    }
     return true;
   }
 
@@ -40,6 +55,10 @@ public final class UpdateRun {
    * fails if the run has gone further than the replay.
    */
   public @Nullable Commit abandonment() {
+    if (lastJob != null) {
+      JobStep isUnmoved = new JobStep.Check(lastJob.name(), lastJob.token(), lastJob.position());
+      return Commit.of().withJobSteps(List.of(isUnmoved, new JobStep.End(lastJob.name())));
+    }
     return lastPlace == null
         ? null
         : new Commit(
