@@ -1,7 +1,8 @@
 #!/usr/bin/env node
 // Upgrades three voters and two replicas from the last release to this one, a node at a time and
 // under load, and checks that nothing is lost. On the way, each release copies a checkpoint from
-// the other, and each leads the other. It uses 15 ports from PORT, and takes about two minutes.
+// the other, and each leads the other. This release's archive and backup run throughout, since the
+// manual has them upgraded first. It uses 15 ports from PORT, and takes about two minutes.
 //   scripts/rolling-upgrade.mjs [OLD_LAUNCHER [PORT [NEW_LAUNCHER]]]
 import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
@@ -239,18 +240,41 @@ async function check(nodes, { acknowledged, violations }) {
   assert.equal(exports.size, 1, "the nodes hold different graphs");
 }
 
+/** Runs a command of the new release, which must succeed. @param {string[]} args */
+function command(...args) {
+  const { status, stdout, stderr } = spawnSync(newLauncher, args, { encoding: "utf8" });
+  assert.equal(status, 0, stdout + stderr);
+  return stdout;
+}
+
 // A launcher in a checkout builds it first.
 for (const launcher of [oldLauncher, newLauncher]) {
   assert.equal(spawnSync(launcher, ["--version"], { stdio: "inherit" }).status, 0);
 }
 const folder = mkdtempSync(join(tmpdir(), "abreast-upgrade-"));
 const nodes = [0, 1, 2, 3, 4].map((index) => new Node(folder, index));
+const past = join(folder, "past");
+const urls = ["--url", nodes.map((node) => node.url).join()];
+/** @type {ReturnType<typeof start> | undefined} */
+let archive;
 try {
   await Promise.all(nodes.map((node) => node.start()));
+  command("backup", join(folder, "before.abreast"), ...urls);
+  const heap = { ABREAST_JAVA_OPTS: "-Xmx256m" };
+  archive = start([newLauncher, "archive", past, ...urls], heap, `${past}.log`);
+  await until("the archive", () => /up to date/.test(readFileSync(`${past}.log`, "utf8")));
   const load = new Load(nodes.map((node) => node.url));
   await upgrade(nodes);
   await load.stop();
   await check(nodes, load);
+  command("backup", join(folder, "after.abreast"), ...urls);
+  // The check fails if the archive has a gap.
+  const last = [...load.acknowledged.values()].reduce((a, b) => Math.max(a, b));
+  await until("the archive to hold every commit", () =>
+    [...command("archive", past, "--check").matchAll(/revision ([\d,]+)/g)].some(
+      ([, revision]) => Number(revision.replaceAll(",", "")) >= last,
+    ),
+  );
   console.log("Every node is killed, and starts from its files of both levels");
   await Promise.all(nodes.map((node) => node.stop("SIGKILL")));
   await Promise.all(nodes.map((node) => node.start()));
@@ -260,6 +284,7 @@ try {
   console.error(failure, `\nThe nodes' folders and logs are in ${folder}`);
   process.exitCode = 1;
 }
+await archive?.stop("SIGKILL");
 await Promise.all(nodes.map((node) => node.stop("SIGKILL")));
 if (!process.exitCode) rmSync(folder, { recursive: true });
 process.exit();

@@ -23,14 +23,14 @@ const MAY_RETRY = ["overloaded", "unavailable", "behind", "unknown_outcome", NO_
 
 const PATIENCE_MS = 120_000;
 
-/** Nodes with a secret, not yet started. `older` has the numbers of those that run the last release. */
+/** Nodes with a secret, not yet started. `older` has the numbers of those that run release 0.9.3. */
 async function nodesWith(count, older = []) {
   const { args, token } = secured("--graph-mib", "256", "--history-seconds", "3600");
   const net = await network(count, { java: jvm("512m", 2), args });
   for (const n of net.nodes)
     Object.assign(n, {
       token,
-      launcher: older.includes(n.i) ? release() : setting("LAUNCHER"),
+      launcher: older.includes(n.i) ? release("0.9.3") : setting("LAUNCHER"),
     });
   return net;
 }

@@ -25,7 +25,7 @@ run(async () => {
   const list = [0, 1, 2, 3];
   const unfit = [
     ["is too small", ["--graph-mib", "1"], undefined],
-    ["older release", [], release()],
+    ["older release", [], release("0.9.3")],
   ];
   for (const [reason, args, launcher] of unfit) {
     const n = startNode(3, list, { data: `${dir()}/${reason}`, args, launcher });

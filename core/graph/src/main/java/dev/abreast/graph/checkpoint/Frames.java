@@ -96,18 +96,32 @@ public final class Frames {
 
   /** Starts on the next envelope, and returns whether it is an increment's. */
   public boolean readStart(ReadableByteChannel channel) throws IOException {
-    checksum.reset();
-    if (receive(channel, Long.BYTES + Integer.BYTES, frame).readLong() != MARK) {
-      throw new IOException("this is not an Abreast checkpoint or backup");
-    }
-    int version = frame.readInt();
-    if (version < 1 || version > NEWEST_VERSION) {
+    int version = readVersion(channel);
+    if (version > NEWEST_VERSION) {
       throw new IOException(
           "the checkpoint has format %d, and this version reads up to %d: upgrade it"
               .formatted(version, NEWEST_VERSION));
     }
     level = FeatureLevel.of((version + 1) / 2);
     return version % 2 == 0;
+  }
+
+  /**
+   * The same, for whoever only stores it. Every level has the same frames and checksums, and starts
+   * its header with the head.
+   */
+  public boolean readStartOfAnyLevel(ReadableByteChannel channel) throws IOException {
+    return readVersion(channel) % 2 == 0;
+  }
+
+  private int readVersion(ReadableByteChannel channel) throws IOException {
+    checksum.reset();
+    Bytes start = receive(channel, Long.BYTES + Integer.BYTES, frame);
+    int version = start.readLong() == MARK ? start.readInt() : 0;
+    if (version < 1) {
+      throw new IOException("this is not an Abreast checkpoint or backup");
+    }
+    return version;
   }
 
   /** The level of the envelope being read. */
