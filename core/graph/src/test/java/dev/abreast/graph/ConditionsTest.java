@@ -25,6 +25,8 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Constraints that require a condition. */
 final class ConditionsTest {
@@ -37,6 +39,7 @@ final class ConditionsTest {
   @Test
   void aConditionMeansWhatItDoesInAQueryThatDoesNotFailAndSurvivesItsTextAndItsBytes() {
     int[] outcomes = new int[2];
+    int uncomputed = 0;
     for (long seed : Seeds.of(1500).toArray()) {
       var random = new SplittableRandom(seed);
       String condition = RandomConditions.next(random);
@@ -57,6 +60,10 @@ final class ConditionsTest {
           Outcome outcome =
               graph.apply(
                   0, Commit.of(new Change.Put(new VertexId("A", 1L), Update.setting(properties))));
+          if (outcome instanceof Failure failure && failure.message().contains(", since ")) {
+            uncomputed += holds ? 1 : 0;
+            continue;
+          }
           assertThat(outcome instanceof Committed)
               .as("seed %d: %s for %.300s", seed, condition, properties)
               .isEqualTo(holds);
@@ -68,6 +75,38 @@ final class ConditionsTest {
     }
     assertThat(Arrays.stream(outcomes).min().orElseThrow())
         .isGreaterThan(Seeds.of(1500).toArray().length);
+    assertThat(uncomputed).isLessThanOrEqualTo(outcomes[1] / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "coalesce(t.n * t.n > 0, true)",
+        "(t.n - t.n) IS NULL",
+        "((t.n / 2) IS :: INTEGER)",
+        "CASE WHEN t.n THEN false ELSE true END",
+        "coalesce(t.n OR false, true)",
+        "coalesce(NOT t.n, true)",
+        "coalesce(t.absent IN t.n, true)",
+        "coalesce(size(t.n) / 0 > 1, true)"
+      })
+  void nothingTurnsWhatCannotBeComputedIntoAValue(String condition) {
+    Graphs.adopt(graph, ConstrainedCommits.parse("(t:Truck) REQUIRE " + condition));
+    assertThat(((Failure) commit(put(TRUCK, "n", "12"))).message()).contains(", since ");
+  }
+
+  @Test
+  void anOffenderOfLevelTwelveStaysUntilACommitTouchesIt() {
+    try (Graph older = new Graph(GraphOptions.DEFAULT, FeatureLevel.TWELVE)) {
+      Graphs.adopt(
+          older, ConstrainedCommits.parse("(t:Truck) REQUIRE coalesce(t.a + t.a = 'xx', true)"));
+      assertThat(older.apply(0, Commit.of(put(TRUCK, "a", "y")))).isInstanceOf(Committed.class);
+      older.raiseLevel(FeatureLevel.THIRTEEN);
+      assertThat(older.apply(0, Commit.of(put(new VertexId("Truck", 2L), "a", "x"))))
+          .isInstanceOf(Committed.class);
+      assertThat(older.apply(0, Commit.of(put(TRUCK, "a", "z")))).isInstanceOf(Failure.class);
+      assertThat(older.apply(0, Commit.of(put(TRUCK, "a", "x")))).isInstanceOf(Committed.class);
+    }
   }
 
   @Test

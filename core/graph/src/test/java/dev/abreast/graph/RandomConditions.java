@@ -2,12 +2,18 @@ package dev.abreast.graph;
 
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Constraint;
+import dev.abreast.model.DateTime;
+import dev.abreast.model.IsoDuration;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.OffsetTime;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Conditions on a vertex x with the label A that use every operator, and properties to try them on.
@@ -15,7 +21,6 @@ import java.util.SplittableRandom;
 final class RandomConditions {
   private static final String LONG_TEXT = "ab".repeat(4096);
 
-  /** No list is among the ordered or the added ones, for which a condition has only null. */
   private static final List<Object> VALUES =
       Arrays.asList(
           null,
@@ -40,7 +45,33 @@ final class RandomConditions {
           "🚚",
           LONG_TEXT,
           LocalDate.of(2027, 1, 5),
-          LocalDate.of(2027, 1, 6));
+          LocalDate.of(2027, 1, 6),
+          List.of(),
+          List.of(1L, 9L),
+          List.of(1.0, 2L, 3L),
+          List.of(1L, "ab"),
+          List.of(Double.NaN),
+          List.of(LONG_TEXT, "b"),
+          IsoDuration.parse("PT2H"));
+
+  /** Each row's values go together in arithmetic, with the durations. */
+  private static final List<List<Object>> ADDED =
+      List.of(
+          List.of("", "a", "b", "ab", LONG_TEXT),
+          List.of(LocalDate.of(2027, 1, 31), LocalDate.of(2027, 2, 28), LocalDate.MAX),
+          List.of(LocalTime.of(23, 0), LocalTime.of(1, 0)),
+          List.of(OffsetTime.parse("23:00+01:00"), OffsetTime.parse("00:00Z")),
+          List.of(LocalDateTime.parse("2027-01-31T23:00"), LocalDateTime.parse("2027-02-01T01:00")),
+          List.of(
+              DateTime.parse("2027-01-31T23:00+01:00"),
+              DateTime.parse("2027-02-01T01:00+01:00"),
+              DateTime.parse("2027-02-01T00:00Z"),
+              DateTime.parse("2027-03-28T01:00+01:00[Europe/Berlin]")));
+
+  private static final List<Object> DURATIONS =
+      Stream.of("PT0S", "PT2H", "PT-2H", "P1M", "P1M-28DT-0.5S", "PT47H59M59.5S", "PT-24H0.5S")
+          .<Object>map(IsoDuration::parse)
+          .toList();
 
   private RandomConditions() {}
 
@@ -65,12 +96,19 @@ final class RandomConditions {
     List.of("p", "q")
         .forEach(name -> properties.put(name, VALUES.get(random.nextInt(VALUES.size()))));
     properties.put("n", pick(random, 0L, 7L, -2L, 0.5, Long.MAX_VALUE, Long.MIN_VALUE));
+    properties.put("d", DURATIONS.get(random.nextInt(DURATIONS.size())));
+    if (random.nextBoolean()) {
+      List<Object> alike =
+          random.nextInt(6) == 0 ? DURATIONS : ADDED.get(random.nextInt(ADDED.size()));
+      List.of("p", "q")
+          .forEach(name -> properties.put(name, alike.get(random.nextInt(alike.size()))));
+    }
     return properties;
   }
 
   private static String test(SplittableRandom random, int depth) {
     int less = depth - 1;
-    return switch (random.nextInt(depth <= 0 ? 5 : 8)) {
+    return switch (random.nextInt(depth <= 0 ? 5 : 10)) {
       case 0, 1 ->
           "("
               + value(random, less)
@@ -90,6 +128,8 @@ final class RandomConditions {
                   " IS NOT :: STRING NOT NULL)",
                   " IS :: DATE)");
       case 4 -> "(x.p" + pick(random, " STARTS WITH x.q)", " ENDS WITH 'b')", " CONTAINS 'ba')");
+      case 8 -> "coalesce(" + test(random, less) + pick(random, ", true)", ", false)");
+      case 9 -> "(x.q" + pick(random, " = ", " <= ", " > ", " IN ") + sum(random, less) + ")";
       case 5 -> "(NOT " + test(random, less) + ")";
       default ->
           "("
@@ -101,7 +141,8 @@ final class RandomConditions {
   }
 
   private static String value(SplittableRandom random, int depth) {
-    return switch (random.nextInt(depth <= 0 ? 5 : 7)) {
+    return switch (random.nextInt(depth <= 0 ? 5 : 8)) {
+      case 7 -> sum(random, depth - 1);
       case 0, 1, 2 -> pick(random, "x.p", "x.q");
       case 3 -> pick(random, "'a\\\\b'", "null", "true", "date('2027-01-05')");
       case 4 -> number(random, depth);
@@ -113,6 +154,16 @@ final class RandomConditions {
               + value(random, depth - 1)
               + " END";
     };
+  }
+
+  private static String sum(SplittableRandom random, int depth) {
+    return "("
+        + (depth > 0 && random.nextInt(3) == 0
+            ? sum(random, depth - 1)
+            : pick(random, "x.p", "x.p", "x.d"))
+        + pick(random, " + ", " + ", " + ", " - ", " - ", " * ")
+        + pick(random, "x.d", "x.d", "x.d", "(-x.d)", "x.p", "x.q", "x.n")
+        + ")";
   }
 
   private static String number(SplittableRandom random, int depth) {

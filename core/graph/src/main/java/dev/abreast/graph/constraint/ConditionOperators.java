@@ -14,8 +14,9 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a condition's operators give for operands that are not null. Where a query would fail, they
- * give null. Logs replay by these rules, so they never change, and share no code with Cypher's.
+ * What a condition's operators give for operands that are not null. They give null for the {@link
+ * OtherOperands}. Logs replay by these rules, so they never change, and share no code with
+ * Cypher's.
  */
 final class ConditionOperators {
   private static final long EXACT_IN_DOUBLE = 1L << 53;

@@ -1,11 +1,15 @@
 package dev.abreast.graph.constraint;
 
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Name;
 import dev.abreast.model.Condition;
 import org.jspecify.annotations.Nullable;
 
 /** A vertex or an edge, as far as a {@link Rule} looks at it. */
 public interface Element {
+  /** The rules by which it is judged. */
+  FeatureLevel level();
+
   /** A vertex's id. */
   Object id();
 

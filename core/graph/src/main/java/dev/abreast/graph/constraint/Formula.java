@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link Condition}. Logs replay by it, so what it gives never changes. */
 interface Formula {
-  /** A long text or list may be given as a {@link LongValue}. */
+  /** A long text or list may be given as a {@link LongValue}. It may also be {@link Undefined}. */
   @Nullable Object of(Element element);
 
   static Formula compile(Condition condition, boolean isOfEdges) {
@@ -28,13 +28,19 @@ interface Formula {
       case Condition.HasType(_, var type) ->
           element -> {
             Object value = operands.getFirst().of(element);
-            return value == null || type.allows(LongValue.sampleOf(value));
+            return value instanceof Undefined
+                ? value
+                : Boolean.valueOf(value == null || type.allows(LongValue.sampleOf(value)));
           };
       case Condition.Operation(Operator operator, _) ->
           switch (operator) {
             case AND -> element -> junction(false, operands, element);
             case OR -> element -> junction(true, operands, element);
-            case IS_NULL -> element -> operands.getFirst().of(element) == null;
+            case IS_NULL ->
+                element -> {
+                  Object value = operands.getFirst().of(element);
+                  return value instanceof Undefined ? value : Boolean.valueOf(value == null);
+                };
             case COALESCE -> element -> firstPresent(operands, element);
             case CASE -> element -> chosen(operands, element);
             default -> element -> applied(operator, operands, element);
@@ -42,18 +48,28 @@ interface Formula {
     };
   }
 
-  /** AND if {@code decisive} is false, and else OR. Any value but a boolean counts as null. */
-  private static @Nullable Boolean junction(
+  /** AND if {@code decisive} is false, and else OR. One decisive operand is enough. */
+  private static @Nullable Object junction(
       boolean decisive, List<Formula> operands, Element element) {
-    Boolean result = !decisive;
+    Object result = !decisive;
     for (Formula operand : operands) {
-      if (!(operand.of(element) instanceof Boolean truth)) {
-        result = null;
+      Object value = truthOf(operand, element);
+      if (!(value instanceof Boolean truth)) {
+        result = result instanceof Undefined ? result : value;
       } else if (truth == decisive) {
         return decisive;
       }
     }
     return result;
+  }
+
+  /** True, false, null or {@link Undefined}. */
+  private static @Nullable Object truthOf(Formula test, Element element) {
+    Object value = test.of(element);
+    if (value == null || value instanceof Boolean || value instanceof Undefined) {
+      return value;
+    }
+    return element.level().completesConditions() ? Undefined.NO_BOOLEAN : null;
   }
 
   private static @Nullable Object firstPresent(List<Formula> operands, Element element) {
@@ -66,7 +82,10 @@ interface Formula {
 
   private static @Nullable Object chosen(List<Formula> operands, Element element) {
     for (int i = 0; i + 1 < operands.size(); i += 2) {
-      if (Boolean.TRUE.equals(operands.get(i).of(element))) {
+      Object truth = truthOf(operands.get(i), element);
+      if (truth instanceof Undefined) {
+        return truth;
+      } else if (Boolean.TRUE.equals(truth)) {
         return operands.get(i + 1).of(element);
       }
     }
@@ -77,12 +96,19 @@ interface Formula {
       Operator operator, List<Formula> operands, Element element) {
     Object first = operands.getFirst().of(element);
     Object last = operands.size() == 1 ? first : operands.getLast().of(element);
+    if (first instanceof Undefined || last instanceof Undefined) {
+      return first instanceof Undefined ? first : last;
+    }
     if (first == null
         && operator == Operator.IN
         && last instanceof List<?> list
         && list.isEmpty()) {
       return false;
     }
-    return first == null || last == null ? null : ConditionOperators.apply(operator, first, last);
+    Object result =
+        first == null || last == null ? null : ConditionOperators.apply(operator, first, last);
+    return result == null && element.level().completesConditions()
+        ? OtherOperands.apply(operator, first, last)
+        : result;
   }
 }

@@ -199,8 +199,13 @@ public final class Rule {
   public @Nullable String faultOf(Element element) {
     return switch (constraint.demand()) {
       case Required _ -> missingIn(element);
-      case Constraint.Check check ->
-          meets(element) ? null : "fails its condition" + valuesIn(check.condition(), element);
+      case Constraint.Check check -> {
+        Object result = Objects.requireNonNull(formula).of(element);
+        String cause = result instanceof Undefined undefined ? ", since " + undefined.cause : "";
+        yield Boolean.TRUE.equals(result)
+            ? null
+            : "fails its condition" + valuesIn(check.condition(), element) + cause;
+      }
       case Unique unique -> unique.isKey() ? missingIn(element) : null;
       case Typed(String name, var type) -> {
         Object value = value(element, 0, !type.lists().isEmpty());

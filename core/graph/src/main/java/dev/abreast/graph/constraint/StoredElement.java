@@ -2,6 +2,7 @@ package dev.abreast.graph.constraint;
 
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.OtherLabels;
 import dev.abreast.graph.constraint.Rule.Home;
@@ -80,6 +81,11 @@ final class StoredElement implements Element {
     String first = data.label((int) handle).text();
     return first.equals(label)
         || property(Name.ofAny(OtherLabels.property(first, label)), false) != null;
+  }
+
+  @Override
+  public FeatureLevel level() {
+    return data.store.level;
   }
 
   @Override

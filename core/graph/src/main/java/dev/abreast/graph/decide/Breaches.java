@@ -1,6 +1,7 @@
 package dev.abreast.graph.decide;
 
 import dev.abreast.cypher.value.Entity;
+import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.Keys;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Standing;
@@ -38,6 +39,12 @@ final class Breaches {
   private final Long2ObjectLinkedOpenHashMap<Object> takers = new Long2ObjectLinkedOpenHashMap<>();
 
   private record Laid(Layer layer, Entity entity) implements Element {
+    /** A wrong guess during an upgrade costs only time. */
+    @Override
+    public FeatureLevel level() {
+      return FeatureLevel.NEWEST;
+    }
+
     @Override
     public Object id() {
       return ((Vertex) entity).id().id();

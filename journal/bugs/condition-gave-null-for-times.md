@@ -1,0 +1,22 @@
+# A constraint stored rows that broke it
+
+## Who found it
+The testers of what a commit does and of a hospital's beds, both models, on 0.11.1.
+
+## How it showed
+`REQUIRE coalesce(l.start + l.span <= l.due, true)` passed every row with times, while a query found offenders. Without `coalesce` it refused every sound row. Joined strings and ordered lists did the same.
+
+## Cause
+A condition's operators gave null for all operands that they didn't know, and `coalesce`, `CASE` and `IS NULL` turn null into a value. The random test left those operands out on purpose, and had no `coalesce` around a test.
+
+## Fix
+From level 13, an operator gives null only where a query does. `OtherOperands` orders lists, joins strings and adds durations. All else is `Undefined`, which passes through everything but a decided `AND` or `OR`, and breaks the condition with its cause.
+
+Refusing all of these would have been shorter, but a cluster with such a constraint would then take no sound row after its upgrade. Sums with a named zone are refused even so, since voters of two releases may have different rules for it.
+An offender that is stored already stays, and a commit that touches it must mend or delete it.
+
+## Test
+`ConditionsTest`, whose random conditions now have those operands.
+
+## Cost
+One rule of level 13. A row for which the query would fail is refused where `coalesce` let it pass.
