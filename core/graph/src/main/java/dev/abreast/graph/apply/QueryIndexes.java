@@ -110,6 +110,11 @@ public final class QueryIndexes {
             && (paid.containsKey(index) || (paid.size() < MAX_COUNT && fits(vertices))));
   }
 
+  /** Whether this node has no memory for it, so that its queries scan. Any thread may ask. */
+  public boolean hasOutgrown(Index index) {
+    return store.indexes.hasOutgrown(IndexDefinition.of(index));
+  }
+
   /**
    * Makes an index ready if it is worth having. No step may be open.
    *
@@ -131,27 +136,38 @@ public final class QueryIndexes {
             "an index on " + label + "." + property + " is being built for this query");
       }
     }
-    build(index, revision);
+    build(index, Integer.MAX_VALUE, revision);
   }
 
   /** Builds those that are ready, so that no commit must wait for that. No step may be open. */
   void buildAll(long revision) {
     for (Index index : paid.keySet()) {
       if (isReady(index)) {
-        store.indexes.tryToKeep(IndexDefinition.of(index), Integer.MAX_VALUE, revision);
+        if (index.isOrdered()) {
+          build(index, Integer.MAX_VALUE, revision);
+        } else {
+          store.indexes.tryToKeep(IndexDefinition.of(index), Integer.MAX_VALUE, revision);
+        }
       }
     }
   }
 
-  private void build(Index index, long revision) {
-    store.indexes.keep(IndexDefinition.of(index), Integer.MAX_VALUE, revision);
+  /** Only a leader's queries use an ordered index, so no voter needs one to apply the log. */
+  private void build(Index index, int slices, long revision) {
+    if (index.isOrdered()) {
+      store.indexes.keepWhileItFits(IndexDefinition.of(index), slices, revision);
+    } else {
+      store.indexes.keep(IndexDefinition.of(index), slices, revision);
+    }
   }
 
   boolean has(IndexDefinition definition) {
     return paid.keySet().stream().map(IndexDefinition::of).anyMatch(definition::equals);
   }
 
-  /** No node may refuse these indexes, so the log keeps them within what every voter can hold. */
+  /**
+   * Whether every voter can hold one short entry for each vertex of these indexes, and some more.
+   */
   boolean fits(long moreVertices) {
     long vertices = moreVertices;
     for (Index index : paid.keySet()) {
@@ -172,7 +188,7 @@ public final class QueryIndexes {
     paid = more;
     share.spend(Math.min(vertices, VERTICES_AT_ONCE) * STEPS_PER_VERTEX);
     int slices = Math.ceilDiv(VERTICES_AT_ONCE, PropertyIndex.VERTICES_IN_SLICE);
-    store.indexes.keep(IndexDefinition.of(index), slices, revision);
+    build(index, slices, revision);
     Bytes saved = new Bytes();
     paid.forEach((each, count) -> {
       saved.writeSized(each.label().getBytes(UTF_8)).writeSized(each.property().getBytes(UTF_8));

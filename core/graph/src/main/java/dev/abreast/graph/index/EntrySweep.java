@@ -49,6 +49,11 @@ final class EntrySweep {
     return visits;
   }
 
+  /** How many entries it has made. */
+  long entries() {
+    return entries;
+  }
+
   /** The work of this slice, where long values and their many entries count too. */
   long steps() {
     return Math.max(visits, entries) + stepsForValues;

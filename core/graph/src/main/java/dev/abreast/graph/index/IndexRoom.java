@@ -3,6 +3,7 @@ package dev.abreast.graph.index;
 import dev.abreast.graph.FeatureLevel;
 import dev.abreast.graph.memory.Scale;
 import dev.abreast.graph.store.Store;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -49,6 +50,22 @@ final class IndexRoom {
   boolean hasRoomToKeep(long moreBytes) {
     return bytesInUse() - weight(false) + moreBytes - 2 * SLACK_BYTES <= memory()
         || weight(true) + moreBytes <= memory() / LEAST_KEPT_SHARE;
+  }
+
+  /**
+   * The ordered index of commits' queries that must go, if any. The log can't tell what those take,
+   * since a vertex may have an entry for each element of a list. So they give way before they leave
+   * the data no room to grow.
+   */
+  @Nullable PropertyIndex outgrownOrder() {
+    long mostBytes = memory() - memory() / LEAST_SHARE;
+    if (bytesInUse() <= mostBytes || bytesInUse() - weight(false) <= mostBytes) {
+      return null;
+    }
+    List<PropertyIndex> orders = those(true).filter(index -> index.definition.isOfOrder()).toList();
+    return orders.stream().mapToLong(PropertyIndex::bytes).sum() > memory() / LEAST_SHARE
+        ? Collections.max(orders, Comparator.comparingLong(PropertyIndex::bytes))
+        : null;
   }
 
   /** The heap for one more {@link IndexBuild}: half of what the others leave, or else none. */

@@ -40,6 +40,9 @@ public final class Indexes {
 
   private static final int STEPS_IN_AUDIT = Scale.of(256, 3);
 
+  /** A slice gathers its entries in one {@link IndexRun}, and a vertex may have thousands. */
+  private static final int ENTRIES_IN_SLICE = 1 << 18;
+
   private static final int PAGES_FREED_IN_SLICE = Scale.of(2048, 2);
 
   /** A box index is checked for wear each time that one in this many of its vertices has moved. */
@@ -60,6 +63,9 @@ public final class Indexes {
 
   /** The indexes that queries have missed, and whether that is likely to happen again. */
   private final Map<IndexDefinition, Boolean> missed = new ConcurrentHashMap<>();
+
+  /** The ordered indexes that have outgrown this node, with the graph's size at the time. */
+  private final Map<IndexDefinition, Long> outgrown = new ConcurrentHashMap<>();
 
   private final List<PropertyIndex> all = new ArrayList<>();
   private final IndexRoom room;
@@ -118,7 +124,7 @@ public final class Indexes {
       index = index == null ? start(definition, filingOf(definition), 0) : index;
       index.isKept = true;
       if (left > 0 && !index.isProved) {
-        index.sweepSlice(revision, slice -> slice.visits() <= PropertyIndex.VERTICES_IN_SLICE);
+        index.sweepSlice(revision, Indexes::mayGoOn);
       }
       if (index.hasGap) {
         drop(index);
@@ -126,6 +132,10 @@ public final class Indexes {
         return left;
       }
     }
+  }
+
+  private static boolean mayGoOn(EntrySweep slice) {
+    return slice.visits() <= PropertyIndex.VERTICES_IN_SLICE && slice.entries() <= ENTRIES_IN_SLICE;
   }
 
   /** As {@link #keep}, but it gives up an index that the node has no memory for. */
@@ -155,6 +165,34 @@ public final class Indexes {
       }
     }
     return 0;
+  }
+
+  /**
+   * As {@link #keep} for an ordered index, unless it {@linkplain #hasOutgrown outgrows} the node.
+   */
+  public void keepWhileItFits(IndexDefinition definition, int slices, long revision) {
+    for (int left = slices; left > 0 && !isProved(definition) && !hasOutgrown(definition); left--) {
+      keep(definition, 1, revision);
+      dropOutgrown();
+    }
+  }
+
+  /**
+   * Whether commits' queries must do without an index here. It gets another try once the graph has
+   * shrunk by a quarter. Any thread may ask.
+   */
+  public boolean hasOutgrown(IndexDefinition definition) {
+    Long sizeThen = outgrown.get(definition);
+    return sizeThen != null && store.size.keptBytes() > sizeThen - sizeThen / 4;
+  }
+
+  /** A step may be open. */
+  public void dropOutgrown() {
+    for (PropertyIndex next; (next = room.outgrownOrder()) != null; ) {
+      outgrown.put(next.definition, store.size.keptBytes());
+      drop(next);
+      freeAll();
+    }
   }
 
   /** Whether an outcome may rest on an index. */
@@ -204,7 +242,11 @@ public final class Indexes {
 
   /** Drops indexes while the node has no memory for them. A step may be open. */
   void stayWithinMemory() {
-    if (store.memory.bytesInUse() != bytesLastChecked && room.isOverrun()) {
+    if (store.memory.bytesInUse() == bytesLastChecked) {
+      return;
+    }
+    dropOutgrown();
+    if (room.isOverrun()) {
       store.history.trimWithinStep();
       for (PropertyIndex next; room.isOverrun() && (next = room.nextToGo()) != null; ) {
         drop(next);
