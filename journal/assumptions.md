@@ -130,6 +130,8 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | A `CALL` that writes | running its body for one row after another is what one statement for each row would do, under the same policies | `WritingCallsTest` compares the two, and `RandomWritePoliciesTest` has such calls |
 | A constraint's condition | it gives the same for ever, and what a query gives | its own operators, a recorded log of 200 random conditions, and `ConditionsTest`, which compares the two |
 | | only a change to what it reads of an end can make an offender of an untouched edge | `RandomConstraintsTest`, against queries. It keeps a bit for each touch, and a number for each end that it checks |
+| The disks' quota | a refused commit has no earlier attempt that has applied | the leader reads its table of outcomes once all earlier commits have applied and a majority has confirmed it. `FullDisksTest`. Refused commits count among the 100,000 that may wait |
+| An ordered index of commits' queries | no outcome of the log rests on it, so each voter may drop it | only the leader's queries read it, and they scan without it. `OutgrownIndexTest`. Past seven eighths of the graph's memory, such indexes keep an eighth of it at most |
 | An id with no label | no vertex with that id comes under a label that it has not tried | it reads the key that every new vertex writes, as the scan did |
 | `PlainParameters` | it reads a text as the parser does, or not at all | `PlainParametersTest`, on whole, cut and damaged texts. It keeps nothing |
 
@@ -138,6 +140,7 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | Mechanism | It assumes that | Made sure of by |
 | --- | --- | --- |
 | A span's blocks | what a start reads there is on the disk | the file `.writing`, which names the offset of a write that has no flush. Those blocks, a batch of about 8 MiB, are written again |
+| Storing what a later release sends | every level keeps a block's header and checksum, and a backup's frames and head | nothing but the comments on `Block.ofAnyLevel` and `Frames`, and the fixtures of each release |
 | Spool | its blocks continue the last span | each block's digest, as it is added. It holds the commits of one backup's time, on disk |
 | Restore inside a block | the part has the cluster's own digest | a first replay to the block's end |
 

@@ -20,6 +20,9 @@ A voter wants room for a whole checkpoint, since only a checkpoint lets it drop 
 A delete is told by its form, before its queries run: no put, no link, and none of the words `CREATE`, `MERGE` and `SET`. Deciding by the changes that it comes to would be exact,
 but a decided commit has its place in the sequence, and taking it out makes those after it void. Passing any commit that deletes something would let ordinary traffic, which moves edges, use up the reserve.
 
+Release 0.12.0 moved the check to the moment when a commit is settled, just before it would get its place, so nothing after it is void.
+It is [charged by its decided size](bugs/deletes-filled-the-disks.md), told by its parsed clauses, and [looked up](bugs/repeat-on-a-full-disk-was-called-refused.md) if it is refused.
+
 ## When another program fills the disk
 
 The ballast of 8 MiB is deleted at a start, before an append that would not fit, and by a check ten times a second. A larger one would cost every test's voter that much writing.

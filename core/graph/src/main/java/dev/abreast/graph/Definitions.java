@@ -84,7 +84,7 @@ public record Definitions(
 
   /** Whether an outcome is {@link #OUTDATED}, on whichever node it was made. */
   public static boolean isOutdated(Outcome outcome) {
-    return outcome instanceof Failure failure && failure.message().equals(OUTDATED.message());
+    return outcome instanceof Failure failure && failure.is(OUTDATED);
   }
 
   /** A definition, the revision that last changed it, and whether this node has replaced it. */

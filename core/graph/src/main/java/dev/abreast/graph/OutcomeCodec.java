@@ -19,7 +19,7 @@ public final class OutcomeCodec {
 
   /** Whether it is {@link #LEVEL_TOO_LOW}, which may have come from another node. */
   public static boolean isLevelTooLow(Outcome outcome) {
-    return outcome instanceof Failure failure && failure.message().equals(LEVEL_TOO_LOW.message());
+    return outcome instanceof Failure failure && failure.is(LEVEL_TOO_LOW);
   }
 
   /** What a commit's Cypher changes returned, as it travels between nodes. */

@@ -12,10 +12,12 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
+import dev.abreast.model.RetryKey;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +88,68 @@ class FullDisksTest {
     report(new DiskRoom(2500, 1 << 20));
     assertThat(List.of(isTaken(put("A", 1)), isTaken(put("A", 2)), isTaken(put("A", 3))))
         .containsExactly(true, true, false);
+  }
+
+  @Test
+  void aStatementIsChargedByWhatItDeletes() {
+    for (long batch = 0; batch < 10; batch++) {
+      var vertex = new VertexId("A", batch + "x".repeat(900));
+      assertThat(isTaken(new Change.Put(vertex, Update.setting(Map.of("batch", batch))))).isTrue();
+    }
+    IntStream.range(0, 100).forEach(_ -> report(new DiskRoom(-1, 3500)));
+    List<List<Outcome>> answers =
+        IntStream.range(0, 10)
+            .mapToObj(batch -> cypher("MATCH (a:A {batch: " + batch + "}) DELETE a"))
+            .map(statement -> leader.submit(Commit.of(statement)))
+            .toList();
+    leader.finish();
+    assertThat(answers).allMatch(answer -> answer.size() == 1);
+    assertThat(answers).filteredOn(answer -> answer.getFirst() instanceof Committed).hasSize(3);
+    assertThat(leader.graph.stats().vertices()).isEqualTo(7);
+    assertThat(leader.sequencer.unloggedCommits()).isZero();
+  }
+
+  @Test
+  void aStatementIsJudgedByItsClausesAndNotByItsWords() {
+    report(SHORT);
+    assertThat(isTaken(cypher("// the oldest set\nMATCH (a:A {was: 'create'}) DELETE a"))).isTrue();
+    assertThat(isTaken(cypher("MATCH (a:A) FOREACH (_ IN [1] | REMOVE a:B, a.merge)"))).isTrue();
+    assertThat(isTaken(cypher("MATCH (a:A) FOREACH (_ IN [1] | SET a:B)"))).isFalse();
+    assertThat(isTaken(cypher("MATCH (a:A) CALL (a) { MERGE (:B {id: 1}) } DELETE a"))).isFalse();
+  }
+
+  @Test
+  void bookkeepingLeavesRoomForDeletes() {
+    report(SHORT);
+    Map<String, Object> state = Map.of("state", "x".repeat(5000));
+    assertThat(isTaken(new Change.Put(new VertexId("_Update", 1L), Update.setting(state))))
+        .isFalse();
+    long freeBytes = 20_000;
+    while (isTaken(put("_Update", 1))) {
+      freeBytes -= 1050;
+      for (int i = 0; i < 100; i++) {
+        report(new DiskRoom(-1, freeBytes));
+      }
+    }
+    assertThat(freeBytes).isBetween(9000L, 12_000L);
+    assertThat(isTaken(new Change.Delete(new VertexId("_Update", 1L)))).isTrue();
+  }
+
+  @Test
+  void aRepeatGetsItsFirstOutcomeEvenIfThatIsStillUnderWay() {
+    Commit first = Commit.of(put("A", 1)).withRetryKey(new RetryKey("w", 1));
+    List<Outcome> answer = leader.submit(first);
+    report(FULL);
+    List<Outcome> repeated = leader.submit(first);
+    leader.finish();
+    assertThat(repeated).isEqualTo(answer).hasOnlyElementsOfType(Committed.class).hasSize(1);
+
+    Commit next = Commit.of(put("A", 2)).withRetryKey(new RetryKey("w", 2));
+    assertThat(isTaken(first)).isTrue();
+    assertThat(isTaken(next)).isFalse();
+    report(AMPLE);
+    assertThat(isTaken(next)).isTrue();
+    assertThat(leader.graph.revision()).isEqualTo(2);
   }
 
   @Test

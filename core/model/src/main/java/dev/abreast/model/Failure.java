@@ -21,6 +21,15 @@ public record Failure(
   }
 
   /**
+   * Whether it is one of the system's fixed refusals, on whichever node it was made. A query can
+   * choose any message with {@code fail()}, but never its code, so that must not be {@code
+   * query_failed}.
+   */
+  public boolean is(Failure fixed) {
+    return code == fixed.code && message.equals(fixed.message);
+  }
+
+  /**
    * Whether this refusal of a commit with a retry key shows that no other attempt has applied, or
    * ever will. Only the log can say so, since it looks up the key first and remembers its verdict.
    */

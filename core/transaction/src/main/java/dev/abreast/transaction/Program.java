@@ -24,6 +24,7 @@ public final class Program {
   /** How many of its writes are a DELETE, or a loop or a call with one. */
   final int deletes;
 
+  private final Effect effect;
   private final Routine routine;
 
   /** Its last clauses, for whoever only asks if there are rows. */
@@ -39,6 +40,11 @@ public final class Program {
     routine = new Routine(query.shape().clauses(), checked.writes(), compiler);
     someOfEnding = checked.writes().isEmpty() ? compiler.someOf(query.shape()) : routine.ending;
     deletes = (int) checked.writes().stream().filter(step -> Writes.deletes(step.write())).count();
+    if (checked.writes().stream().anyMatch(step -> step.write().mayStore())) {
+      effect = Effect.STORES;
+    } else {
+      effect = checked.writes().isEmpty() ? Effect.NONE : Effect.REMOVES;
+    }
   }
 
   /** The same, for a query that differs only in its arguments. */
@@ -48,6 +54,7 @@ public final class Program {
     rivalIndexes = compiled.rivalIndexes;
 
     deletes = compiled.deletes;
+    effect = compiled.effect;
     routine = compiled.routine;
     someOfEnding = compiled.someOfEnding;
   }
@@ -70,6 +77,18 @@ public final class Program {
   /** The same, for a text that is to be used from now on. */
   public static Query parseNewest(Member member, boolean mayWrite) {
     return Programs.of(member, mayWrite, Edition.NEWEST).query;
+  }
+
+  /** What a statement may do to the data, from the least to the most. */
+  public enum Effect {
+    NONE,
+    REMOVES,
+    STORES
+  }
+
+  /** It throws as {@link #check} does. */
+  public static Effect effectOf(Member statement) {
+    return Programs.of(statement, true, Edition.NEWEST).effect;
   }
 
   /**

@@ -7,6 +7,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A clause that changes the graph, once for each row. */
 public sealed interface Write {
+  /** Whether it may do more than delete and remove. */
+  default boolean mayStore() {
+    return switch (this) {
+      case Delete _ -> false;
+      case Assign assign -> !assign.assignments().stream().allMatch(Assignment::removes);
+      case ForEach loop -> loop.body().stream().anyMatch(Write::mayStore);
+      case Call call ->
+          call.branches().stream()
+              .flatMap(branch -> branch.writes().stream())
+              .anyMatch(step -> step.write().mayStore());
+      case Create _, Merge _ -> true;
+    };
+  }
+
   /** Makes each element in turn, and binds its variable. */
   record Create(List<Element> elements) implements Write {}
 
@@ -96,6 +110,10 @@ public sealed interface Write {
       Map<String, Boolean> labels) {
     public Assignment(Expr subject, @Nullable Expr name, Expr value, boolean replaces) {
       this(subject, name, value, replaces, Map.of());
+    }
+
+    boolean removes() {
+      return value.equals(new Expr.Literal(null)) && !labels.containsValue(true);
     }
   }
 }

@@ -12,16 +12,21 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Guard;
 import dev.abreast.model.RetryKey;
 import dev.abreast.model.Stage;
+import dev.abreast.transaction.Program;
+import dev.abreast.transaction.Program.Effect;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An encoded commit as a leader sees it: what it says, and how it is logged once it is decided. */
 public final class CommitParts {
-  /** The keyword of a clause that stores. A match inside a string errs on the safe side. */
-  private static final Pattern STORING_CLAUSE =
-      Pattern.compile("(?<![\\w.:$])(CREATE|MERGE|SET)\\b", Pattern.CASE_INSENSITIVE);
+  /**
+   * A commit may have so many bytes of jobs' state, definitions and bookmarks, and store no data.
+   */
+  private static final int BOOKKEEPING_BYTES = 4 << 10;
 
   public final EncodedCommit commit = new EncodedCommit();
 
@@ -80,26 +85,35 @@ public final class CommitParts {
     return changes;
   }
 
-  /**
-   * Whether it may do more than delete and remove. A bulk update's bookmark doesn't count. The
-   * commit must not be decided yet.
-   */
-  public boolean mayStoreData() {
+  /** The most that any part of it may do to the data. The commit must not be decided yet. */
+  public Effect effect() {
     if (commit.awaitsLevel) {
-      return true;
+      return Effect.STORES;
     }
+    Set<Effect> effects = EnumSet.of(Effect.NONE);
+    int bookkeeping = commit.prefixTo - commit.prefixFrom;
+    bookkeeping += commit.isDefinition() ? commit.guardsAt - commit.changesAt : 0;
     Bytes in = commit.in.seek(commit.changesAt);
     for (int count = commit.changeCount; count > 0; count--) {
+      int from = in.at;
       Change change = ChangeReader.next(commit);
-      if (change instanceof Change.Link
-          || (change instanceof Change.Put put
-              && !put.vertex().label().equals(BulkStatement.BOOKMARK_LABEL))) {
-        return true;
+      if (change instanceof Change.Put put
+          && put.vertex().label().equals(BulkStatement.BOOKMARK_LABEL)) {
+        bookkeeping += in.at - from;
+      } else if (change instanceof Change.Put || change instanceof Change.Link) {
+        return Effect.STORES;
+      } else {
+        effects.add(Effect.REMOVES);
       }
     }
-    if (!commit.hasQueries) {
-      return false;
+    if (commit.hasQueries) {
+      addEffectsOfStatements(effects);
     }
+    return bookkeeping > BOOKKEEPING_BYTES ? Effect.STORES : Collections.max(effects);
+  }
+
+  private void addEffectsOfStatements(Set<Effect> effects) {
+    Bytes in = commit.in;
     for (int count = guardCount(); count > 0; count--) {
       int flags = in.readByte();
       if ((flags & CommitFormat.BY_QUERY) == 0) {
@@ -110,12 +124,13 @@ public final class CommitParts {
     }
     for (int count = in.readVarint(); count > 0; count--) {
       in.readVarint();
-      if (STORING_CLAUSE.matcher(in.readString()).find()) {
-        return true;
+      try {
+        effects.add(Program.effectOf(QueryGuards.member(in)));
+      } catch (RuntimeException | StackOverflowError _) {
+        // Its run has met the same, and so the commit is refused before any later statement.
+        return;
       }
-      in.skipSized();
     }
-    return false;
   }
 
   /** The guards that the log itself checks. The commit must be plain, or decided. */

@@ -102,7 +102,7 @@ public final class QueryShare {
 
   /** What to answer for an {@code overloaded}: it says how long to wait, and blames no change. */
   public synchronized Failure waiting(Failure overloaded, long subject) {
-    return overloaded.message().equals(Verdicts.NEEDED.message())
+    return overloaded.is(Verdicts.NEEDED)
         ? Verdicts.NEEDED
         : new Failure(overloaded.code(), overloaded.message())
             .retryAfter(

@@ -115,7 +115,7 @@ final class RefusedWork {
   /** Ends the commit, and returns its outcome. One that must wait says for how long. */
   Outcome end(Outcome outcome) {
     isHeldBack = false;
-    if (outcome instanceof Failure failure && failure.message().equals(MUST_WAIT.message())) {
+    if (outcome instanceof Failure failure && isWait(failure)) {
       // It owes nothing, but has shown that the time is wanted.
       spendForSubject(share.isUsedUp() ? FREE_STEPS : 0, searchShare.isUsedUp() ? FREE_STEPS : 0);
       return MUST_WAIT.retryAfter(waitMillis());
@@ -131,6 +131,12 @@ final class RefusedWork {
       share.spend(outcome instanceof Failure ? steps : searchSteps / 2);
     }
     return outcome;
+  }
+
+  private boolean isWait(Failure failure) {
+    return store.level.ignoresWordsOfRefusals()
+        ? failure.is(MUST_WAIT)
+        : failure.message().equals(MUST_WAIT.message());
   }
 
   private void spendForSubject(long refused, long searched) {

@@ -118,6 +118,12 @@ public final class WriterNames {
     return found;
   }
 
+  /** The same, but 0 for a name that has been idle too long. Later calls are about that writer. */
+  int findLive(EncodedCommit commit) {
+    cell = find(commit, 0);
+    return cell == 0 || idleMillis() > LIFE_MILLIS ? 0 : cell;
+  }
+
   /**
    * Notes that the commit's writer is active, and makes it the one that later calls are about.
    *

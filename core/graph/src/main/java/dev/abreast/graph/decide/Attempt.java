@@ -1,6 +1,7 @@
 package dev.abreast.graph.decide;
 
 import dev.abreast.graph.Verdicts;
+import dev.abreast.model.Failure;
 import org.jspecify.annotations.Nullable;
 
 /** One try at giving a commit its place in the log. If that is void, the commit gets another. */
@@ -78,6 +79,11 @@ final class Attempt {
   byte[] logged;
 
   boolean needsItsTime;
+
+  /** Why it is kept out of the log, if it is, and how many commits had been settled by then. */
+  @Nullable Failure refusal;
+
+  long refusedAfter;
 
   /** Where its worker's ruling is counted, and with how much. */
   private @Nullable HeapShare room;
@@ -163,6 +169,14 @@ final class Attempt {
     dropRuling();
     expected = Content.REFUSED;
     claim = null;
+  }
+
+  /** Takes it out of the sequence, which has this many commits. */
+  void refuse(Failure failure, long end) {
+    withdraw();
+    settleWith(null);
+    refusal = failure;
+    refusedAfter = end;
   }
 
   /** Whether a worker's ruling holds only at the time that it was made for. */

@@ -46,6 +46,9 @@ final class Plan {
   /** Those that wait for an entry. */
   final ArrayDeque<Attempt> settled = new ArrayDeque<>();
 
+  /** Those that get no entry. An earlier attempt at one of them may be among those before it. */
+  private final ArrayDeque<Attempt> refused = new ArrayDeque<>();
+
   /** Those that the log found void, and their writers. */
   final List<Attempt> voided = new ArrayList<>();
 
@@ -326,8 +329,13 @@ final class Plan {
     for (int i = 0; i < count; i++) {
       Attempt attempt = line.remove();
       undecided -= attempt.isDecidedHere ? 1 : 0;
-      settled.add(attempt);
-      settledBytes += attempt.logged.length;
+      if (attempt.refusal == null) {
+        settled.add(attempt);
+        settledBytes += attempt.logged.length;
+      } else {
+        refused.add(attempt);
+        timed.remove(attempt);
+      }
       slow = attempt.equals(slow) ? null : slow;
     }
     isSettling = false;
@@ -342,6 +350,17 @@ final class Plan {
       givingWay.clear();
       originsGivingWay.clear();
     }
+  }
+
+  /** Takes the refused commits that no earlier one is still under way for. */
+  List<Attempt> takeRefused() {
+    List<Attempt> due = new ArrayList<>(0);
+    while (!refused.isEmpty()
+        && requireNonNull(settler).hasApplied(refused.element().refusedAfter)) {
+      due.add(refused.remove());
+      open--;
+    }
+    return due;
   }
 
   /** Takes the settled commits that fit one entry, which is at least one if there is any. */
@@ -390,6 +409,8 @@ final class Plan {
   List<Attempt> end() {
     isOver = true;
     List<Attempt> unlogged = new ArrayList<>(settled);
+    unlogged.addAll(refused);
+    refused.clear();
     asides.values().forEach(aside -> unlogged.addAll(aside.attempts));
     asides.clear();
     unlogged.addAll(givingWay);
