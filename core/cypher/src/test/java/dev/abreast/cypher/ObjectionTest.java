@@ -57,6 +57,32 @@ final class ObjectionTest {
     assertThat(asSomeGuard(test)).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (d)<--(l:Load) CALL apoc.util.validate(l.end > $x, 'taken', []) WITH count(l) AS n",
+        "MATCH (d)<--(n:Load) WHERE CASE WHEN n.end > $x THEN fail('taken') ELSE true END",
+        "MATCH (d)<--(l:Load) WITH CASE WHEN l.end > $x THEN fail('taken') END AS n",
+        "MATCH (d)<--(l:Load) WITH l.day AS day, sum(CASE WHEN l.end > $x THEN fail('taken') END) AS n",
+        "MATCH (l:Load {id: $l}) WITH CASE WHEN l.held THEN fail('held') END AS x WITH count(*) AS n",
+        "UNWIND $ids AS i MATCH (n:Load {id: i}) WHERE apoc.util.validatePredicate(n.held, 'held', [])",
+        "CALL () { MATCH (l:Load {id: $l}) RETURN fail('held') AS n UNION RETURN 1 AS n }",
+        "WITH d, 1 AS n WHERE EXISTS { (d)<--(l:Load) WHERE coalesce(l.ok, fail('bad')) }"
+      })
+  void aGuardThatFailsOnPurposeForSomeRowsHasToSeeAll(String test) {
+    assertThat(asSomeGuard(test)).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (n:Load {id: $l}) CALL apoc.util.validate(n.held, 'held', [])",
+        "MATCH (d)<--(n:Load) CALL apoc.util.validate(d.closed OR $x < 0, 'no', [])"
+      })
+  void oneThatFailsForAllRowsOrNoneNeedNot(String test) {
+    assertThat(asSomeGuard(test)).isNull();
+  }
+
   /** A bay has no policy, but it may be a load too. */
   @ParameterizedTest
   @ValueSource(
