@@ -6,6 +6,7 @@ import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.Signature;
+import dev.abreast.cypher.UntypedParameters;
 import dev.abreast.cypher.WriteRules;
 import dev.abreast.cypher.value.ValueType;
 import dev.abreast.graph.Definitions;
@@ -147,6 +148,7 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     Definition found = definitions.find(name);
     if (found != null && kind.isInstance(found) && (!isConfined || found.allowsConsoles())) {
       requireCovered(found, name, definitions.policies());
+      requireTypedGuards(found, name);
       requireTypes(found, call.params());
       return kind.cast(found);
     }
@@ -164,6 +166,15 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     if (gaps != null && !gaps.isEmpty()) {
       throw new AbreastException(
           ErrorCode.FORBIDDEN, "consoles can't use \"%s\": %s".formatted(name, gaps.message()));
+    }
+  }
+
+  /** {@code define} refuses such a write, but an earlier release may have stored it. */
+  private void requireTypedGuards(Definition definition, String name) {
+    String fault = isConfined ? UntypedParameters.faultOf(definition) : null;
+    if (fault != null) {
+      throw new AbreastException(
+          ErrorCode.FORBIDDEN, "consoles can't use \"%s\": %s".formatted(name, fault));
     }
   }
 

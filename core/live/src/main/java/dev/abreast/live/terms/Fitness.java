@@ -4,6 +4,7 @@ import dev.abreast.cypher.Coverage;
 import dev.abreast.cypher.Cypher;
 import dev.abreast.cypher.Objection;
 import dev.abreast.cypher.Policies;
+import dev.abreast.cypher.UntypedParameters;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
@@ -75,6 +76,10 @@ public final class Fitness {
       if (changes.get(i) instanceof Change.Cypher(Member statement)) {
         check("do[" + i + "]: ", statement, Policies.Use.NAMED, true);
       }
+    }
+    String untyped = UntypedParameters.faultOf(write);
+    if (untyped != null) {
+      faults.add(untyped);
     }
   }
 
