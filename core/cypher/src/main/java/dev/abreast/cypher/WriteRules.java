@@ -1,10 +1,12 @@
 package dev.abreast.cypher;
 
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Member;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,10 @@ public final class WriteRules {
   private final Policies conditions;
 
   /** Most sets of definitions are never written under, so it is found when first needed. */
-  private volatile @Nullable List<String> claims;
+  private volatile @Nullable Checked checked;
+
+  /** The conditions as they are sent, and the claims that they read. */
+  private record Checked(Policies conditions, Set<String> claims) {}
 
   private WriteRules(Policies conditions) {
     this.conditions = conditions;
@@ -40,25 +45,38 @@ public final class WriteRules {
    */
   public Member check(Function<String, @Nullable Object> claim) {
     Map<String, @Nullable Object> params = new LinkedHashMap<>();
-    claims().forEach(name -> params.put(name, claim.apply(name)));
-    return conditions.applyTo(new Member(TEXT, params), Policies.Use.WRITE_CHECK);
+    Checked sent = checked();
+    sent.claims.forEach(name -> params.put(name, claim.apply(name)));
+    return sent.conditions.applyTo(new Member(TEXT, params), Policies.Use.WRITE_CHECK);
   }
 
-  private List<String> claims() {
-    List<String> known = claims;
+  private Checked checked() {
+    Checked known = checked;
     if (known == null) {
-      known =
-          Stream.concat(claimsIn(conditions.labels(), false), claimsIn(conditions.types(), true))
-              .distinct()
-              .toList();
-      claims = known;
+      Set<String> claims = new LinkedHashSet<>();
+      var sound =
+          new Policies(
+              soundOf(conditions.labels(), false, claims),
+              soundOf(conditions.types(), true, claims));
+      known = new Checked(sound, claims);
+      checked = known;
     }
     return known;
   }
 
-  private static Stream<String> claimsIn(Map<String, String> texts, boolean isOfEdges) {
-    return texts.values().stream()
-        .flatMap(text -> Policies.parse(text, isOfEdges).parameterNames().stream());
+  /** An earlier release may have stored a condition that this one refuses. It allows nothing. */
+  private static Map<String, String> soundOf(
+      Map<String, String> texts, boolean isOfEdges, Set<String> claims) {
+    Map<String, String> sound = new LinkedHashMap<>(texts);
+    sound.replaceAll((_, text) -> {
+      try {
+        claims.addAll(Policies.parse(text, isOfEdges).parameterNames());
+        return text;
+      } catch (AbreastException _) {
+        return "false";
+      }
+    });
+    return sound;
   }
 
   @Override

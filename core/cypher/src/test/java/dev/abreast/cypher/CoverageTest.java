@@ -86,7 +86,8 @@ final class CoverageTest {
                 new Change.Link(new EdgeId(load, "T", new VertexId("F", 1L)), Update.NONE),
                 new Change.Unlink(new EdgePattern(load, "U", null))));
 
-    var gaps = gapsOf(new Definition.Write(commit, true, Set.of(3), Map.of(), Map.of(), false));
+    var gaps =
+        gapsOf(new Definition.Write(commit, true, Set.of(3), Map.of(), Map.of(), false, false));
 
     assertThat(gaps.labels()).containsExactly("A", "B", "C", "D", "E", "F");
     assertThat(gaps.types()).containsExactly("S", "T", "U");

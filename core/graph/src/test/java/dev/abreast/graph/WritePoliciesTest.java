@@ -143,7 +143,7 @@ final class WritePoliciesTest {
           MATCH (p:Post {id: 2}) SET p.owner = 'ann' @ Post
           MATCH (p:Post {id: 2}) DELETE p @ Post
           MATCH (l:Load {id: 1}) SET l:User @ User
-          MATCH (o:Old) SET o.owner = 'bo' @
+          MATCH (o:Old) SET o.owner = 'bo' @ Old
           CREATE (:Odd {n: 0}) @ Odd
           CREATE (:Depot) @ Depot
           MATCH (u:User {id: 'ann'}) CREATE (d:Depot) CREATE (u)-[:SEES]->(d) @
@@ -279,6 +279,17 @@ final class WritePoliciesTest {
                 statement("MATCH (l:Load {n: 1}) RETURN l.id ORDER BY l.id")));
 
     assertThat(Statements.column(outcome)).containsExactly(1L, 4L);
+  }
+
+  @Test
+  void aStoredConditionThatIsNowRefusedClosesOnlyItsOwnLabel() {
+    var faulty = Policies.among(List.of(new Definition.Policy(false, "User", "(this)-[*]->()")));
+    Change check = new Change.Cypher(requireNonNull(faulty.writeRules()).check(_ -> "ann"));
+    Update count = Update.setting(Map.of("n", 1L));
+
+    assertRefusedFor("User", store.commit(Commit.of(new Change.Put(BO, count), check)));
+    assertThat(store.commit(Commit.of(new Change.Put(OWN_POST, count), check)))
+        .isInstanceOf(Committed.class);
   }
 
   @Test

@@ -17,14 +17,19 @@ public sealed interface Definition {
   }
 
   /**
-   * Whether it is marked {@code "sees": "all"}. No policy then applies to what it reads or writes,
-   * and it needs none.
+   * Whether it is marked {@code "sees": "all"}. No policy then applies to what it reads, and it
+   * needs none.
    */
   default boolean seesAll() {
     return false;
   }
 
-  /** A query or a write with that mark. A policy stays as it is. */
+  /** Whether it is a write marked {@code "writes": "all"}. No policy tests what that writes. */
+  default boolean writesAll() {
+    return false;
+  }
+
+  /** A query or a write that {@link #seesAll}. A policy stays as it is. */
   default Definition marked() {
     return this;
   }
@@ -55,15 +60,16 @@ public sealed interface Definition {
       Set<Integer> seeingAll,
       Map<Integer, String> messages,
       Map<String, DeclaredType> types,
-      boolean seesAll)
+      boolean seesAll,
+      boolean writesAll)
       implements Definition {
     public Write(Commit commit, boolean allowsConsoles) {
-      this(commit, allowsConsoles, Set.of(), Map.of(), Map.of(), false);
+      this(commit, allowsConsoles, Set.of(), Map.of(), Map.of(), false, false);
     }
 
     @Override
     public Write marked() {
-      return new Write(commit, allowsConsoles, seeingAll, messages, types, true);
+      return new Write(commit, allowsConsoles, seeingAll, messages, types, true, writesAll);
     }
 
     /** Whether one guard has a mark of its own. */
@@ -77,8 +83,8 @@ public sealed interface Definition {
    *
    * @param subject the label or the type
    * @param visible a Cypher condition on {@code this} and {@code $auth}
-   * @param writable another such condition, or {@link #AS_VISIBLE}. It is null in a file that gives
-   *     none, and in a policy that was stored below feature level 11, which checks no writes
+   * @param writable another such condition, or {@link #AS_VISIBLE}. Null means the same. It is
+   *     found in a file that gives none, and in a policy that was stored below feature level 11
    */
   record Policy(boolean isOfEdges, String subject, String visible, @Nullable String writable)
       implements Definition {
@@ -88,22 +94,21 @@ public sealed interface Definition {
     /** Stands for the condition of {@code visible}. It is no valid condition itself. */
     public static final String AS_VISIBLE = "visible";
 
-    /** One that checks no writes. */
     public Policy(boolean isOfEdges, String subject, String visible) {
       this(isOfEdges, subject, visible, null);
     }
 
-    /** The policy as it is stored from feature level 11 on, where it checks writes. */
+    /**
+     * The policy as it is stored from feature level 11 on. Releases before 0.12.0 check writes only
+     * by that form.
+     */
     public Policy restated() {
       return writable == null ? new Policy(isOfEdges, subject, visible, AS_VISIBLE) : this;
     }
 
     /** What an element must pass before and after a console writes it. */
     public String writeCondition() {
-      if (writable == null) {
-        return PUBLIC;
-      }
-      return writable.equals(AS_VISIBLE) ? visible : writable;
+      return writable == null || writable.equals(AS_VISIBLE) ? visible : writable;
     }
 
     @Override

@@ -64,6 +64,9 @@ public final class DefinitionJson {
         if (definition.seesAll()) {
           out.writeStringProperty("sees", "all");
         }
+        if (definition.writesAll()) {
+          out.writeStringProperty("writes", "all");
+        }
         out.writeBooleanProperty("console", definition.allowsConsoles()).writeEndObject();
       });
       out.writeEndObject();
@@ -119,10 +122,10 @@ public final class DefinitionJson {
         case "label", "type" -> subject = in.name();
         case "visible" -> visible = condition(in);
         case "writable" -> writable = condition(in);
-        case "sees" -> CommitReader.readMark(in);
+        case "sees", "writes" -> CommitReader.readMark(in);
         default ->
             throw in.unknownField(
-                "query, params, types, if, do, console, sees, label, type, visible and writable");
+                "query, params, types, if, do, console, sees, writes, label, type, visible and writable");
       }
     }
     in.checkName(in.fieldName());
@@ -134,6 +137,9 @@ public final class DefinitionJson {
       return new Definition.Policy(given.contains("type"), subject, visible, writable);
     }
     boolean seesAll = given.contains("sees");
+    if (query != null && given.contains("writes")) {
+      throw in.bad("is a query, so it takes no \"writes\"");
+    }
     if (query != null && !given.contains("if") && !given.contains("do")) {
       return new Definition.Query(
           new Member(query, params), console == null || console, types, seesAll);
@@ -147,7 +153,8 @@ public final class DefinitionJson {
         Set.copyOf(notes.seeingAll()),
         Map.copyOf(notes.messages()),
         types,
-        seesAll);
+        seesAll,
+        given.contains("writes"));
   }
 
   private static DeclaredType type(JsonInput in) {

@@ -39,7 +39,10 @@ record DefinitionChange(
     return CommitCodec.defining(given, mode == Mode.REPLACE);
   }
 
-  /** The same with policies that check writes. A restore keeps each as its backup has it. */
+  /**
+   * The same with policies by which every release checks writes. A restore keeps each as its backup
+   * has it.
+   */
   DefinitionChange restated() {
     Map<String, @Nullable Definition> restated = new LinkedHashMap<>(given);
     restated.replaceAll((_, definition) ->
@@ -49,6 +52,9 @@ record DefinitionChange(
 
   /** The lowest served level at which every node can read and obey these definitions. */
   FeatureLevel levelNeeded() {
+    if (given.values().stream().anyMatch(it -> it != null && it.writesAll())) {
+      return FeatureLevel.THIRTEEN;
+    }
     if (given.values().stream().filter(Objects::nonNull).anyMatch(NewForms::areIn)) {
       return FeatureLevel.TWELVE;
     }

@@ -149,7 +149,7 @@ public final class DefinitionRules {
   }
 
   private static void requirePermissionsFirst(String name, Definition definition) {
-    if (definition instanceof Definition.Write(var commit, _, var seeingAll, _, _, _)
+    if (definition instanceof Definition.Write(var commit, _, var seeingAll, _, _, _, _)
         && !seeingAll.isEmpty()
         && Collections.min(seeingAll) + seeingAll.size() < commit.guards().size()) {
       throw refusal(

@@ -79,7 +79,8 @@ final class PoliciesTest extends WithTenants {
     start(0);
     String edit =
         "'console':true,'do':[{'cypher':'MATCH (l:Load {id: $id}) SET l += $patch RETURN l.id'}]";
-    define("{" + LOADS + ",'edit':{" + edit + "},'trusted':{'sees':'all'," + edit + "}}");
+    define("{" + LOADS + ",'edit':{" + edit + "},'marked':{'sees':'all'," + edit + "}}");
+    define("{'trusted':{'writes':'all'," + edit + "}}");
     String bolt = token("console", "ann", "carrier=bolt");
     String move = "'%s','params':{'id':1,'patch':{'carrier':'%s'}}";
     String keyed = move.formatted("edit", "dash") + ",'writer':'w','seq':1";
@@ -91,6 +92,7 @@ final class PoliciesTest extends WithTenants {
     assertThat(call(bolt, keyed)).isEqualTo(refusal);
     assertThat(rows(read(bolt, "'name':'mine'"))).isEqualTo("[[1]]");
 
+    assertThat(code(call(bolt, move.formatted("marked", "dash")))).isEqualTo("forbidden");
     assertThat(code(call(bolt, move.formatted("trusted", "dash")))).isEqualTo("ok");
     assertThat(code(call(admin, move.formatted("edit", "bolt")))).isEqualTo("ok");
     define(

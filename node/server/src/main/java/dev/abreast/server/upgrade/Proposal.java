@@ -112,8 +112,8 @@ public final class Proposal {
   private Map<String, Item> items() {
     Policies policies = policies();
     Map<String, Item> items = new LinkedHashMap<>();
-    newPolicies.forEach((name, policy) -> items.put(name, added(policy, policies)));
-    storedPolicies.forEach((name, policy) -> items.put(name, restated(policy, policies)));
+    newPolicies.forEach((name, policy) -> items.put(name, added(policy)));
+    storedPolicies.forEach((name, policy) -> items.put(name, restated(policy)));
     forConsoles.forEach((name, definition) ->
         items.put(
             name,
@@ -123,7 +123,7 @@ public final class Proposal {
     return items;
   }
 
-  private Item added(Policy policy, Policies policies) {
+  private Item added(Policy policy) {
     List<String> note = new ArrayList<>();
     note.add("New policy. Every use of this label by a console's definition has this condition.");
     note.add(
@@ -131,11 +131,11 @@ public final class Proposal {
             .formatted(Caller.OWN_QUERIES));
     note.add(
         "If a vertex has this label and another, it also hides that vertex from queries on the other label.");
-    note.add(onWrites(policy, policies));
+    note.add(onWrites(policy));
     return new Item(note, null, UpgradeFile.fieldsOf(policy.restated()));
   }
 
-  private Item restated(Policy policy, Policies policies) {
+  private Item restated(Policy policy) {
     ObjectNode fields = UpgradeFile.fieldsOf(policy);
     List<String> faults = Fitness.faults(policy, Policies.NONE);
     if (!faults.isEmpty() || policy.writable() != null) {
@@ -143,20 +143,17 @@ public final class Proposal {
     }
     return new Item(
         List.of(
-            "Stored policy. Restating it turns on its check of writes. Delete 'set' to leave that off.",
-            onWrites(policy, policies)),
+            "Stored policy, which checks writes from now on. Set 'writable' to true to leave that off.",
+            onWrites(policy)),
         fields,
         UpgradeFile.fieldsOf(policy.restated()).retain("writable"));
   }
 
-  private String onWrites(Policy policy, Policies policies) {
+  private String onWrites(Policy policy) {
     String writes =
         namesIn(
             forConsoles,
-            each ->
-                each instanceof Definition.Write
-                    && Reach.of(each).includes(policy)
-                    && !getsMark(each, policies));
+            each -> each instanceof Definition.Write && Reach.of(each).includes(policy));
     return writes.isEmpty() || policy.visible().equals(Policy.PUBLIC)
         ? "It refuses none of the stored writes."
         : "It refuses a call of %s that leaves an element outside it. For a handover, set 'writable' to another condition."

@@ -148,14 +148,9 @@ public final class UpgradeFile {
     return changes;
   }
 
-  /** The same as it applies before it is stored. An old leader could check no write. */
+  /** The same as it applies before it is stored. */
   public Map<String, Definition> overlayOn(Definitions stored) {
-    Map<String, Definition> changes = changesTo(stored.all());
-    changes.replaceAll((_, definition) ->
-        definition instanceof Policy policy
-            ? new Policy(policy.isOfEdges(), policy.subject(), policy.visible())
-            : definition);
-    return changes;
+    return changesTo(stored.all());
   }
 
   /** By name, why a change does not apply to these definitions. */
@@ -177,7 +172,8 @@ public final class UpgradeFile {
         unreviewed.forEach((other, policy) -> {
           if (overrides(definition, policy)) {
             lapses.putIfAbsent(
-                name, "the policy \"" + other + "\" applies to it, and the file lacks it as it is");
+                name,
+                "the policy \"" + other + "\" may apply to it, and the file lacks it as it is");
           }
         });
       }
@@ -188,6 +184,6 @@ public final class UpgradeFile {
   private static boolean overrides(Definition definition, Policy stored) {
     return definition instanceof Policy policy
         ? policy.isOfEdges() == stored.isOfEdges() && policy.subject().equals(stored.subject())
-        : definition.seesAll() && Reach.of(definition).isLimitedBy(stored);
+        : definition.seesAll() && Reach.of(definition).mayBeLimitedBy(stored);
   }
 }

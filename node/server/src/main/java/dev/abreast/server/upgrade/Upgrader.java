@@ -11,10 +11,12 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Committed;
+import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Outcome;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -95,11 +97,14 @@ public final class Upgrader {
     if (file == null || !isDue(stored)) {
       return completedFuture(true);
     }
-    byte[] commit = CommitCodec.defining(new TreeMap<>(file.changesTo(stored.all())), false);
+    Map<String, Definition> changes = file.changesTo(stored.all());
+    byte[] commit = CommitCodec.defining(new TreeMap<>(changes), false);
+    FeatureLevel level =
+        changes.values().stream().anyMatch(Definition::writesAll)
+            ? FeatureLevel.THIRTEEN
+            : FeatureLevel.ELEVEN;
     var outcome = new CompletableFuture<Outcome>();
-    log.accept(
-        CommitFormat.whileDefinedAt(commit, stored.revision(), FeatureLevel.ELEVEN),
-        outcome::complete);
+    log.accept(CommitFormat.whileDefinedAt(commit, stored.revision(), level), outcome::complete);
     return outcome.thenCompose(this::conclude);
   }
 

@@ -105,6 +105,29 @@ class ProposalTest {
     assertThat(text(stored)).contains("FORBIDDEN", "`Depot`", "`AT`");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (d:Depot) SET d.a = COUNT { (d)<-[:AT]-(x:Box) }, d.b = [(d)<-[:AT]-(x) | x.id]",
+        "MATCH (x:Box)-[:AT]->(d:Depot) WITH d MATCH (d)<-[:AT]-(x) SET x.tag = 1",
+        "CALL () { MATCH (x:Box) RETURN x UNION MATCH (x) RETURN x } SET x.tag = 1"
+      })
+  void aNameThatIsUsedAgainIsAnotherVariable(String statement) {
+    assertThat(proposed(TRUCKS, write("tag", statement))).isEqualTo(Map.of("trucks", OWN));
+  }
+
+  @Test
+  void soItIsForAnEdge() {
+    String policy = "'secrets':{'type':'KNOWS','visible':'this.open'}";
+    String text = "MATCH (:A)-[e:AT]->(b:B) WITH b MATCH (b)-[e]->(:B) RETURN e";
+
+    assertThat(proposed(policy, query("edges", text))).containsOnlyKeys("secrets");
+    assertThat(
+            proposed(
+                policy, query("edges", "MATCH (a:A|B)-[e:AT]->(:B) MATCH (a)-[e]-(a) RETURN e")))
+        .containsEntry("edges", "marked");
+  }
+
   @Test
   void aNewPolicyTakesNoStoredName() {
     assertThat(proposed(MINE, query("Load", "RETURN 1"))).isEqualTo(Map.of("policy-2", OWN));

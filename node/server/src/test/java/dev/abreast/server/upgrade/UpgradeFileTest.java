@@ -38,14 +38,17 @@ class UpgradeFileTest {
 
     assertThat(file.lapsesIn(definitions(DEPOTS, policy.formatted("Depot"))))
         .containsOnlyKeys("depots");
-    assertThat(file.lapsesIn(definitions(DEPOTS, policy.formatted("Truck")))).isEmpty();
+    assertThat(file.lapsesIn(definitions(DEPOTS, policy.formatted("Sealed"))))
+        .containsOnlyKeys("depots");
+    assertThat(file.lapsesIn(definitions(DEPOTS, "'later':{'label':'Truck','visible':true}")))
+        .isEmpty();
   }
 
   @Test
   void aNewPolicyGivesWayToALaterNameOrPolicy() {
     assertThat(file.changesTo(definitions(DEPOTS, "'loads':{'query':'RETURN 2'}")))
         .containsOnlyKeys("depots");
-    assertThat(file.changesTo(definitions(DEPOTS, "'later':{'label':'Load','visible':false}")))
+    assertThat(file.changesTo(definitions(DEPOTS, "'later':{'label':'Load','visible':true}")))
         .containsOnlyKeys("depots");
   }
 

@@ -62,7 +62,7 @@ class UpgraderTest {
     assertThat(voter.storedDefinitions().all()).isEqualTo(OLD);
     assertThat(isMarked(voter.definitions())).isTrue();
     assertThat(voter.definitions().find("Load"))
-        .isEqualTo(new Definition.Policy(false, "Load", "this.carrier = $auth.carrier"));
+        .isEqualTo(new Definition.Policy(false, "Load", "this.carrier = $auth.carrier").restated());
   }
 
   @Test
