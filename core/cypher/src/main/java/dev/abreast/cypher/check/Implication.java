@@ -198,7 +198,8 @@ final class Implication {
   }
 
   private boolean fits(Hop wanted, Hop other, boolean isTurned) {
-    return (other.length() == null || (isThorough && other.search() == null))
+    // A chain names no edge, so it can't stand for the very edge that a policy is about.
+    return (other.length() == null || (isThorough && other.search() == null && !wanted.bound()))
         && lengthOf(wanted).min() <= lengthOf(other).min()
         && lengthOf(other).max() <= lengthOf(wanted).max()
         && !other.types().isEmpty()

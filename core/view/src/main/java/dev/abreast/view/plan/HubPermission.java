@@ -92,7 +92,9 @@ record HubPermission(Expr test, List<Expr> settled, Clause.Match match) {
   }
 
   /**
-   * What is left of a policy of a hop's far end, once its pattern has taken that hop to the hub.
+   * What is left of a policy of a hop's far end, once its pattern has taken that hop to the hub. It
+   * is null unless the policy, or an alternative of it, is one pattern that names that vertex only
+   * as the end of one hop, and names that hop's edge nowhere else.
    */
   private static @Nullable Expr restOf(Expr policy, Hop taken, PatternVertex hub) {
     if (policy instanceof Expr.Or(var alternatives)) {
@@ -110,6 +112,7 @@ record HubPermission(Expr test, List<Expr> settled, Clause.Match match) {
         || !body.imports().equals(List.of(row))
         || body.clauses().size() != 1
         || !(body.clauses().getFirst() instanceof Clause.Match pattern)
+        || !pattern.barrier().isOpen()
         || row.equals(hub.variable())) {
       return null;
     }
@@ -124,8 +127,7 @@ record HubPermission(Expr test, List<Expr> settled, Clause.Match match) {
     if (next.equals(row)
         || Matches.mayShareEdge(List.of(first), hops)
         || pattern.nodes().stream().anyMatch(node -> node.bound() && node.label() != null)
-        || pattern.conditions().stream()
-            .flatMap(Parts::of)
+        || Syntax.within(List.of(pattern.with(List.of(), hops, pattern.conditions())))
             .anyMatch(List.of(row, first.edge())::contains)) {
       return null;
     }

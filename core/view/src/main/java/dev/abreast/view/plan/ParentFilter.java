@@ -207,7 +207,10 @@ record ParentFilter(
       Variable parent = exists.body().imports().getFirst();
       List<Hop> ways =
           hopsAt(row(), match).stream().filter(hop -> hop.variables().contains(parent)).toList();
-      if (!unbound.contains(parent) || ways.size() != 1 || !isOnlyWay(ways.getFirst(), match)) {
+      if (!unbound.contains(parent)
+          || ways.size() != 1
+          || !CutVertices.farEnd(ways.getFirst(), row()).equals(parent)
+          || !isOnlyWay(ways.getFirst(), match)) {
         return null;
       }
       List<Expr> tests =
