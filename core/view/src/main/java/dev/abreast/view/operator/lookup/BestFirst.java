@@ -17,23 +17,22 @@ final class BestFirst {
   final Measure measure;
   final boolean descends;
 
-  /** Null if the measure is the key itself. */
-  private final @Nullable Screen sloped;
+  private final Screen screen;
 
   private long lastBound = Sieve.NO_BOUND;
   private long lastLimit = Sieve.NO_BOUND;
 
-  private BestFirst(Measure measure, boolean descends, @Nullable Screen sloped) {
+  private BestFirst(Measure measure, boolean descends, Screen screen) {
     this.measure = measure;
     this.descends = descends;
-    this.sloped = sloped;
+    this.screen = screen;
   }
 
   /** For the frame's row, or null if there is no such order. */
   static @Nullable BestFirst of(Screen screen, Frame frame) {
     Load key = screen.order(frame);
     if (key != null) {
-      return new BestFirst(new Measure(key, Axis.RANK), screen.descends(), null);
+      return new BestFirst(new Measure(key, Axis.RANK), screen.descends(), screen);
     }
     // The span of any bound shows which way the key follows the property.
     return screen.sortKey instanceof Slope
@@ -43,14 +42,17 @@ final class BestFirst {
         : null;
   }
 
-  /** The ranking's bound as one on the measure, or on its complement if that descends. */
+  /**
+   * The ranking's bound as one on the measure, or on its complement if that descends. A bound is on
+   * the view's own scale even where the measure is the key, so only the screen can translate it.
+   */
   long limit(Frame frame, long bound) {
-    if (sloped != null && bound != lastBound) {
+    if (bound != lastBound) {
       lastBound = bound;
-      if (sloped.region(frame, bound, 0) instanceof Region.Span span) {
+      if (screen.region(frame, bound, 0) instanceof Region.Span span) {
         lastLimit = descends ? ~span.low() : span.high();
       }
     }
-    return sloped == null ? bound : lastLimit;
+    return lastLimit;
   }
 }
