@@ -12,12 +12,14 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The views that have leeway in one part. It looks at them only when a number leaves the range that
- * they all allow. For one thread at a time.
+ * The views that have leeway in one part, and read its columns alike. It looks at them only when a
+ * number leaves the range that they all allow. For one thread at a time.
  *
  * @param <T> whatever stands for a view
  */
 public final class RangeIndex<T> {
+  private final List<ColumnKind> kinds;
+
   /** Where each view is in the lists, and in the columns. */
   private final Object2IntMap<T> places = new Object2IntOpenHashMap<>(0);
 
@@ -72,7 +74,16 @@ public final class RangeIndex<T> {
     }
   }
 
-  /** Adds a view, or gives it other ranges. Returns whether it is new. */
+  public RangeIndex(List<ColumnKind> kinds) {
+    this.kinds = kinds;
+  }
+
+  /** Whether it is for views with such ranges. */
+  public boolean takes(Ranges ofView) {
+    return kinds.equals(ofView.kinds);
+  }
+
+  /** Adds a view that it takes, or gives it other ranges. Returns whether it is new. */
   public boolean put(T view, Ranges ofView) {
     int place = places.getOrDefault(view, views.size());
     boolean isNew = place == views.size();
@@ -108,7 +119,7 @@ public final class RangeIndex<T> {
     if (views.isEmpty()) {
       return;
     }
-    List<Move> moves = Move.between(old, now, ranges.getFirst().kinds);
+    List<Move> moves = Move.between(old, now, kinds);
     if (moves == null) {
       views.forEach(visitor);
       return;

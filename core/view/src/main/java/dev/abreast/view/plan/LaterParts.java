@@ -6,6 +6,7 @@ import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.view.rewrite.Rewritten;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,15 +36,28 @@ public final class LaterParts {
   public static List<Sharing> after(Sharing first, Rewritten query, Statistics statistics) {
     List<Sharing> later = new ArrayList<>();
     Block tree = query.tree();
+    Set<Variable> madeUp = madeUpBy(first, tree);
     for (Sharing split : KeyedSplit.forAnyRows(query, statistics)) {
       Sharing next = following(later.isEmpty() ? first : later.getLast(), split, tree);
-      // All splits by a value name it by the same variable.
-      boolean hasValue = first.isByValue() || later.stream().anyMatch(Sharing::isByValue);
-      if (next != null && later.size() < MOST && !(hasValue && next.isByValue())) {
+      if (next != null
+          && later.size() < MOST
+          && Collections.disjoint(madeUp, madeUpBy(split, tree))) {
+        madeUp.addAll(madeUpBy(split, tree));
         later.add(next);
       }
     }
     return List.copyOf(later);
+  }
+
+  /**
+   * The variables that a split adds to a view's own rows. Each split chooses them by itself, and a
+   * plan must bind none twice.
+   */
+  private static Set<Variable> madeUpBy(Sharing split, Block query) {
+    Set<Variable> own = Syntax.variables(Syntax.within(split.ownClauses(List.of())));
+    own.addAll(split.part().columns());
+    own.removeAll(Syntax.variables(Syntax.within(query)));
+    return own;
   }
 
   private static @Nullable Sharing following(Sharing earlier, Sharing next, Block query) {

@@ -79,6 +79,10 @@ final class Context {
     return Variable.unnamed(nextSlot++);
   }
 
+  void skipVariable() {
+    nextSlot++;
+  }
+
   /** A new variable with another's name. */
   Variable newLike(Variable other) {
     return other.isUnnamed() ? newVariable() : new Variable(nextSlot++, other.name());

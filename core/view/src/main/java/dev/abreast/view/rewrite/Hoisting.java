@@ -3,6 +3,7 @@ package dev.abreast.view.rewrite;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Parts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -13,9 +14,16 @@ import java.util.function.Predicate;
  * @param ahead has no binding if none could be taken out
  */
 public record Hoisting(Clause.Let ahead, Clause rest) {
-  /** Takes the wanted subqueries out of one of a query's clauses, where that changes no error. */
-  public static Hoisting of(Block query, Clause clause, Predicate<Expr.Subquery> isWanted) {
+  /**
+   * Takes the wanted subqueries out of one of a query's clauses, where that changes no error. Those
+   * of different clauses get different variables, so that one plan can have them all.
+   */
+  public static Hoisting of(Block query, int index, Predicate<Expr.Subquery> isWanted) {
+    Clause clause = query.clauses().get(index);
     var context = new Context(query, _ -> Answer.UNKNOWN, null);
+    Parts.of(query.clauses().subList(0, index))
+        .filter(Expr.Subquery.class::isInstance)
+        .forEach(_ -> context.skipVariable());
     // A subquery's error is less than any that its projection has itself.
     boolean mayFail =
         clause instanceof Clause.Let
