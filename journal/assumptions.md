@@ -208,3 +208,14 @@ Its design and most of its grammar come from the rig of the tester, a model, tha
 On 0.9.0's views it fails for 29 of its first 200 seeds, mostly by the total with no keys.
 
 Its first three failures on the mended code were its own. In a console's own text a claim makes no permission, so a condition on one may fail the query.
+
+## What views share, and what they keep
+
+| Shortcut | It assumes that | Made sure of by |
+| --- | --- | --- |
+| [Ranks around an origin](ranks-around-an-origin.md) | a view has one scale for texts | `Cutoff.rankToKeep`, which alone gives a shortlist its ranks |
+| One search of ranges for a part's views | they read its columns alike | a `RangeIndex` for each list of kinds. There are at most as many as a part's plans have had |
+| Later parts | no variable is bound twice | `LaterParts.madeUpBy` |
+| A part for each value | the value is no vertex | `ValueCuts.isPlain` and `listsPlainValues` |
+| A sieve's region | it may take in too much | `Region.widenedTo`, at 64 spans. `WatchIndex.sharedBytes` counts sieves and boxes |
+| A row view's copies of rows | they fit in memory | `RowFrame.keep`, which hands over past 2 MiB |

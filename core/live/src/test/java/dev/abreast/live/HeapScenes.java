@@ -40,6 +40,10 @@ final class HeapScenes {
     UNSENT_SNAPSHOTS(HeapScenes::unsentSnapshots),
     ROW_ERRORS(HeapScenes::rowErrors),
     NAMED_LIST(HeapScenes::namedList),
+    LONG_FILTERS(scenes -> scenes.filters(8, 250, 1)),
+    FILTERS_OF_MANY_HUBS(scenes -> scenes.filters(1, 60, 20)),
+    WIDE_GROUPS(scenes -> scenes.wideRows("WITH slot, count(*) AS n RETURN max(n)")),
+    WIDE_RANKING(scenes -> scenes.wideRows("RETURN slot ORDER BY slot DESC LIMIT 1")),
     LONG_IDS(HeapScenes::longIds),
     PAUSED_ROWS(HeapScenes::pausedRows),
     FAILED_ROWS(HeapScenes::failedRows),
@@ -159,6 +163,52 @@ final class HeapScenes {
     assertThat(client.pushes).isEqualTo(200);
     client.send("subscribe", members(1000, "{'name':'q'}"));
     runChecking(200);
+  }
+
+  /** Each view tests some properties of its hubs' loads against a list of its own. */
+  private void filters(int tests, int values, int hubs) {
+    load(hubs, i -> put("Carrier", i, "n", 1L));
+    load(100 * hubs, i -> put("Load", i, "stop0", (long) i));
+    load(100 * hubs, i -> link(new VertexId("Carrier", i % hubs), new VertexId("Load", i)));
+    String filter =
+        IntStream.range(0, tests)
+            .mapToObj("l.stop%d IN $stops"::formatted)
+            .collect(Collectors.joining(" OR "));
+    String query =
+        "MATCH (c:Carrier)-[:TO]->(l:Load) WHERE c.id IN %s AND (%s) RETURN l.id ORDER BY l.due LIMIT 5"
+            .formatted(IntStream.range(0, hubs).boxed().toList(), filter);
+    var client = new Client();
+    for (int i = 0; i < 200; i++) {
+      List<Integer> stops = IntStream.range(100 * i, 100 * i + values).boxed().toList();
+      client.send(
+          "subscribe", members(1, "{'query':'%s','params':{'stops':%s}}".formatted(query, stops)));
+      node.settle();
+    }
+    gauge.check(false);
+    assertThat(client.pushes).isGreaterThan(20);
+  }
+
+  /** Each row has many short texts, which no later clause reads. */
+  private void wideRows(String ending) {
+    load(20, i -> put("Load", i, "note", "я".repeat(63)));
+    load(20, i -> link(new VertexId("Load", 0), new VertexId("Load", i)));
+    String texts =
+        IntStream.range(0, 140)
+            .mapToObj(i -> ", note + `%s%d` AS t%d".formatted("ю".repeat(59), i, i))
+            .collect(Collectors.joining());
+    String query =
+        "MATCH (:Load {id: 0})-[:TO]->(l:Load) WITH max(l.note) AS note UNWIND $slots AS slot"
+            + " WITH slot%s %s".formatted(texts, ending);
+    List<Integer> slots = IntStream.range(0, 8000).boxed().toList();
+    var client = new Client();
+    client.send(
+        "subscribe", members(1, "{'query':'%s','params':{'slots':%s}}".formatted(query, slots)));
+    node.settle();
+    assertThat(client.pushes).isEqualTo(1);
+  }
+
+  private static Change link(VertexId from, VertexId to) {
+    return new Change.Link(new EdgeId(from, "TO", to), Update.NONE);
   }
 
   private void longIds() {

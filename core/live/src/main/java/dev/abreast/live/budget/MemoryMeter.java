@@ -6,6 +6,7 @@ import dev.abreast.view.pipeline.Footprint;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * The estimated memory of all views and running reads. Past the limit the node starts nothing new.
@@ -19,15 +20,18 @@ public final class MemoryMeter {
   private static final int MODEST_SHARE = 64;
 
   private final long limitBytes;
+  private final LongSupplier sharedBytes;
   private final AtomicLong totalBytes = new AtomicLong();
   private final Map<Footprint, Integer> planUsers = new ConcurrentHashMap<>();
 
-  public MemoryMeter(long limitBytes) {
+  /** {@code sharedBytes} tells the memory that views cause together, and that none is charged. */
+  public MemoryMeter(long limitBytes, LongSupplier sharedBytes) {
+    this.sharedBytes = sharedBytes;
     this.limitBytes = limitBytes;
   }
 
   public long bytes() {
-    return totalBytes.get();
+    return totalBytes.get() + sharedBytes.getAsLong();
   }
 
   public boolean isFull() {

@@ -31,7 +31,7 @@ final class Runner implements Watches {
   /** The mean cost of an entry in the watch index. */
   private static final int BYTES_A_WATCH = 24;
 
-  /** The same for a sieve, most of which are shared. */
+  /** The same for holding a sieve. The index counts the sieve itself. */
   private static final int BYTES_A_SIEVE = 64;
 
   private static final int MOST_ENDED = 1024;

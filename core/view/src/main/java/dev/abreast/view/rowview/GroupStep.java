@@ -73,11 +73,12 @@ final class GroupStep extends Step {
     for (int key : keys) {
       frame.chargeFor(frame.slots[key]);
     }
-    Group group = groupOf((Groups) requireNonNull(frame.slots[state]), frame.slots);
+    Group group = groupOf((Groups) requireNonNull(frame.slots[state]), frame);
     return totals.length == 0 || group.inputs.add(frame.capture(inputs));
   }
 
-  private Group groupOf(Groups groups, @Nullable Object[] row) {
+  private Group groupOf(Groups groups, RowFrame frame) {
+    @Nullable Object[] row = frame.slots;
     Group group = groups.all.isEmpty() ? null : groups.all.getFirst();
     if (group != null && (groups.byKey != null || tying.compare(row, group.row) != 0)) {
       if (groups.byKey == null) {
@@ -87,13 +88,13 @@ final class GroupStep extends Step {
       group = groups.byKey.get(keyOf(row));
     }
     if (group == null) {
-      group = new Group(row.clone());
+      group = new Group(frame.copyRow());
       groups.all.add(group);
       if (groups.byKey != null) {
         groups.byKey.put(keyOf(row), group);
       }
     } else if (total.compare(row, group.row) < 0) {
-      group.row = row.clone();
+      group.row = frame.copyRow();
     }
     return group;
   }

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class RowFrame implements GraphReader, AutoCloseable {
   private static final int CHARS_PER_UNIT = 64;
 
+  private static final int BYTES_A_VALUE = 32;
+
+  /** For each unit of a value's {@linkplain Bounds#weight weight}. */
+  private static final int BYTES_A_WEIGHT = 3;
+
   /** So many of the latest reads are checked for a repeat, which costs less than sorting it. */
   private static final int RECENT_READS = 8;
 
@@ -72,6 +77,12 @@ final class RowFrame implements GraphReader, AutoCloseable {
   long work;
   private long mostWork;
 
+  /** About the memory of all that the steps of the running part have kept. */
+  private long keptBytes;
+
+  /** The values of this copy of the slots have been counted. */
+  private @Nullable Object @Nullable [] lastCopy;
+
   RowFrame(RowPlan plan, @Nullable Object[] arguments, Snapshot graph) {
     Buffers buffers = BUFFERS.get();
     this.plan = plan;
@@ -106,6 +117,8 @@ final class RowFrame implements GraphReader, AutoCloseable {
   /** Runs a part of the plan, which may take so much work. */
   void run(Step first, int newTag, long allowance) {
     tag = newTag;
+    keptBytes = 0;
+    lastCopy = null;
     allow(allowance);
     first.run(this);
   }
@@ -223,9 +236,35 @@ final class RowFrame implements GraphReader, AutoCloseable {
   @Nullable Object[] capture(int[] which) {
     @Nullable Object[] values = new Object[which.length];
     for (int i = 0; i < which.length; i++) {
-      values[i] = chargeFor(slots[which[i]]);
+      values[i] = keep(chargeFor(slots[which[i]]));
     }
     return values;
+  }
+
+  /** Copies all slots out, for {@link #restore}. */
+  @SuppressWarnings("ReferenceEquality") // The same object takes no more memory.
+  @Nullable Object[] copyRow() {
+    @Nullable Object[] last = lastCopy;
+    count((long) Integer.BYTES * slots.length);
+    for (int i = 0; i < slots.length; i++) {
+      if (slots[i] != null && (last == null || last[i] != slots[i])) {
+        var _ = keep(slots[i]);
+      }
+    }
+    @Nullable Object[] copy = slots.clone();
+    lastCopy = copy;
+    return copy;
+  }
+
+  /** Counts the memory of a value that outlasts its row. */
+  @Nullable Object keep(@Nullable Object value) {
+    count(BYTES_A_VALUE + BYTES_A_WEIGHT * Bounds.weight(value));
+    return value;
+  }
+
+  private void count(long bytes) {
+    keptBytes += bytes;
+    HandOver.unless(keptBytes <= plan.limits.keptBytes(), "much to keep");
   }
 
   /** Puts back a copy of all slots. */

@@ -21,6 +21,7 @@ record RowLimits(
   private static final int UNIT_WORK_A_DRIVER = 2;
   private static final int WORK_A_DRIVER = 64;
   private static final int BYTES_A_DRIVER = 256;
+  private static final int KEPT_BYTES_A_UNIT = 64;
   private static final int DRIVERS_A_GROUP_ROW = 8;
   private static final int LEAST_GROUP_ROWS = 4;
 
@@ -51,6 +52,11 @@ record RowLimits(
   /** The rows of all its groups, which each change goes through and copies. */
   int tailRows() {
     return 2 * groupRows();
+  }
+
+  /** What the steps of one part may keep while it runs. */
+  long keptBytes() {
+    return (long) KEPT_BYTES_A_UNIT * Math.max(work, unitWork);
   }
 
   /** How many drivers a narrowed view may rank when it starts over. */

@@ -49,7 +49,7 @@ final class SliceStep extends Step {
     for (int key : keys) {
       frame.chargeFor(frame.slots[key]);
     }
-    return ((Pending) requireNonNull(frame.slots[state])).rows.add(frame.slots.clone());
+    return ((Pending) requireNonNull(frame.slots[state])).rows.add(frame.copyRow());
   }
 
   @Override

@@ -211,7 +211,7 @@ final class Terms {
             body,
             Step.sink(frame ->
                 ((Collected) requireNonNull(frame.slots[state]))
-                    .values.add(frame.chargeFor(frame.slots[column]))));
+                    .values.add(frame.keep(frame.chargeFor(frame.slots[column])))));
     return frame -> {
       var collected = new Collected();
       frame.slots[state] = collected;

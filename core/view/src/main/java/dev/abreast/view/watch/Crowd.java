@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.memory.Scale;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ final class Crowd {
 
   /** All the others. */
   private @Nullable Filing filing;
+
+  /** The memory of all filings of its index. */
+  private final AtomicLong filedBytes;
 
   /** Some views that wait for the same thing. */
   static final class Entry {
@@ -51,6 +55,10 @@ final class Crowd {
     }
   }
 
+  Crowd(AtomicLong filedBytes) {
+    this.filedBytes = filedBytes;
+  }
+
   void add(long mask, int number, @Nullable Sieve sieve, int view) {
     Entry entry = find(mask, number);
     if (entry == null) {
@@ -60,7 +68,7 @@ final class Crowd {
         few = Arrays.copyOf(few, few.length + 1);
         few[few.length - 1] = entry;
       } else {
-        filing = filing == null ? new Filing() : filing;
+        filing = filing == null ? new Filing(filedBytes) : filing;
         filing.add(entry);
       }
     }

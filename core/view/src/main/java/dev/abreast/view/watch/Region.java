@@ -10,6 +10,7 @@ import dev.abreast.model.TextRanks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where an element must lie to matter to a lookup. It may take in too much, but never too little.
@@ -116,6 +117,58 @@ public sealed interface Region {
       case Any(var parts) ->
           parts.stream().mapToLong(Region::neededNames).reduce(-1, (a, b) -> a & b);
     };
+  }
+
+  default int spans() {
+    return switch (this) {
+      case Span _ -> 1;
+      case Area _ -> 2;
+      case All(var parts) -> spansOf(parts);
+      case Any(var parts) -> spansOf(parts);
+    };
+  }
+
+  private static int spansOf(List<Region> parts) {
+    int spans = 0;
+    for (Region part : parts) {
+      spans += part.spans();
+    }
+    return spans;
+  }
+
+  /** A region that takes this one in, and has no more than so many spans. */
+  default Region widenedTo(int mostSpans) {
+    if (spans() <= mostSpans) {
+      return this;
+    }
+    List<Region> kept = new ArrayList<>();
+    int left = mostSpans;
+    for (Region part : conjuncts()) {
+      Region fitting = part;
+      if (part instanceof Any(var alternatives) && part.spans() > left && !alternatives.isEmpty()) {
+        int share = left / alternatives.size();
+        fitting = any(alternatives.stream().map(each -> each.widenedTo(share)).toList());
+      }
+      if (fitting.spans() <= left) {
+        kept.add(fitting);
+        left -= fitting.spans();
+      }
+    }
+    return all(kept);
+  }
+
+  /** The characters of the strings that end its spans. */
+  default long chars() {
+    return switch (this) {
+      case Span span -> lengthOf(span.interval.first()) + lengthOf(span.interval.last());
+      case Area _ -> 0;
+      case All(var parts) -> parts.stream().mapToLong(Region::chars).sum();
+      case Any(var parts) -> parts.stream().mapToLong(Region::chars).sum();
+    };
+  }
+
+  private static long lengthOf(@Nullable String text) {
+    return text == null ? 0 : text.length();
   }
 
   /** The parts of an {@link All}, or else the region itself. */

@@ -8,6 +8,7 @@ import dev.abreast.model.BrokenInvariant;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class Shard extends StampedLock {
 
   private final Sieves sieves;
   private final Masks masks;
+  private final AtomicLong filedBytes;
   private @Nullable Crowd[] crowds = {};
   private int crowdLimit;
   private final IntArrayList freeCrowds = new IntArrayList(0);
@@ -41,7 +43,8 @@ final class Shard extends StampedLock {
   private int slots = MIN_SLOTS;
   private int used;
 
-  Shard(Sieves sieves, Masks masks) {
+  Shard(Sieves sieves, Masks masks, AtomicLong filedBytes) {
+    this.filedBytes = filedBytes;
     this.sieves = sieves;
     this.masks = masks;
   }
@@ -186,7 +189,7 @@ final class Shard extends StampedLock {
 
   /** Moves all watches of a key into a crowd, and returns its slot. */
   private int gather(int print) {
-    var crowd = new Crowd();
+    var crowd = new Crowd(filedBytes);
     long all = 0;
     for (int slot; (slot = find(print, home(print))) >= 0; free(slot)) {
       long mask = masks.get(maskNumber(slot));

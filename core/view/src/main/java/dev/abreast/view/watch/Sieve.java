@@ -19,6 +19,14 @@ public final class Sieve {
   /** The most that one verdict takes. */
   public static final long MOST_WORK = Frame.mostWorkAtOnce(LIMITS);
 
+  /** A sieve keeps no more of a region. That is all which one entry may be filed under. */
+  private static final int MOST_SPANS = 64;
+
+  private static final int OWN_BYTES = 160;
+
+  /** With its interval, its measure and its place in the flat form. */
+  private static final int SPAN_BYTES = 144;
+
   /** The part that all views of a plan share. Any thread may call it. */
   public interface Test {
     /** Whether asking is likely to pay, for an event with these aspects and this many views. */
@@ -69,7 +77,7 @@ public final class Sieve {
     this.arguments = arguments;
     this.row = row;
     this.bound = bound;
-    this.region = region;
+    this.region = region.widenedTo(MOST_SPANS);
     int values = 31 * Arrays.hashCode(arguments) + Arrays.hashCode(row);
     this.hash = 31 * (31 * values + Long.hashCode(bound)) + test.hashCode();
   }
@@ -78,6 +86,14 @@ public final class Sieve {
   public boolean passes(Event event) {
     return !test.isWorthAsking(event.mask(), Integer.MAX_VALUE)
         || (flatRegion().mayHold(event, 0) && test.passes(event, this));
+  }
+
+  /** About its memory, apart from the values that its views have too. */
+  long bytes() {
+    return OWN_BYTES
+        + (long) Integer.BYTES * (arguments.length + row.length)
+        + (long) SPAN_BYTES * region.spans()
+        + Character.BYTES * region.chars();
   }
 
   FlatRegion flatRegion() {

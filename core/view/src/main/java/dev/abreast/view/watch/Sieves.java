@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the sieves that are in use, so that equal ones are kept once. Any thread may call it. */
@@ -14,6 +15,7 @@ public final class Sieves {
   private final IntArrayList free = new IntArrayList();
   private volatile @Nullable Sieve[] byNumber = new Sieve[64];
   private int limit = Watches.NO_SIEVE + 1;
+  private final AtomicLong bytes = new AtomicLong();
 
   /** As {@link Watches#hold}. */
   public int hold(Sieve sieve) {
@@ -29,11 +31,15 @@ public final class Sieves {
 
   public void release(int number) {
     held.computeIfPresent(
-        requireNonNull(get(number)), (_, kept) -> --kept.holders > 0 ? kept : forget(number));
+        requireNonNull(get(number)), (_, kept) -> --kept.holders > 0 ? kept : forget(kept));
   }
 
   public int size() {
     return held.size();
+  }
+
+  long bytes() {
+    return bytes.get();
   }
 
   /** The sieve, or null if none has this number. */
@@ -46,12 +52,14 @@ public final class Sieves {
     @Nullable Sieve[] all = limit > byNumber.length ? Arrays.copyOf(byNumber, 2 * limit) : byNumber;
     all[sieve.number] = sieve;
     byNumber = all;
+    bytes.addAndGet(sieve.bytes());
     return sieve;
   }
 
-  private synchronized @Nullable Sieve forget(int number) {
-    byNumber[number] = null;
-    free.add(number);
+  private synchronized @Nullable Sieve forget(Sieve sieve) {
+    byNumber[sieve.number] = null;
+    free.add(sieve.number);
+    bytes.addAndGet(-sieve.bytes());
     return null;
   }
 }

@@ -1,6 +1,7 @@
 package dev.abreast.view.watch;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 
 /**
@@ -32,7 +33,7 @@ public final class ThinnedIndex {
       return false;
     }
     room -= growth;
-    var crowd = new Crowd();
+    var crowd = new Crowd(new AtomicLong());
     copies.put(key, new Copy(mask, size[0], crowd));
     whole.forEachWatch(
         key,

@@ -2,6 +2,7 @@ package dev.abreast.view.watch;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ public final class WatchIndex {
   public final Sieves sieves;
   public final Interest interest;
   private final Shard[] shards;
+  private final AtomicLong filedBytes = new AtomicLong();
 
   /** Is shown watches. */
   public interface Visitor {
@@ -35,7 +37,7 @@ public final class WatchIndex {
     this.interest = interest;
     shards = new Shard[shardCount];
     var masks = new Masks();
-    Arrays.setAll(shards, _ -> new Shard(sieves, masks));
+    Arrays.setAll(shards, _ -> new Shard(sieves, masks, filedBytes));
   }
 
   /** A small index, with sieves and relays of its own. */
@@ -46,6 +48,11 @@ public final class WatchIndex {
   /** An empty index for one thread, whose watches name this one's sieves. */
   public WatchIndex scratch() {
     return new WatchIndex(sieves, interest, 1);
+  }
+
+  /** The memory of its sieves, and of filing watches by them. Views share those in any way. */
+  public long sharedBytes() {
+    return sieves.bytes() + filedBytes.get();
   }
 
   /** Adds a watch. The view's id is positive, and the mask is not 0. */
