@@ -1,5 +1,7 @@
 package dev.abreast.cypher;
 
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.ScalarFunction;
@@ -11,16 +13,44 @@ public final class PageKeys {
 
   private PageKeys() {}
 
+  /** What to do about a query whose keys {@link #differ}. */
+  public static final String REMEDY =
+      "give sortsAfter the same key for $after and $until, or a long list can lose rows. If this is no long list, rename one of them";
+
   /**
    * Whether a query has a long list's parameters, and gives {@code sortsAfter} more than one key to
    * compare with the ends. A row can then be past one page's end and before the next one's start.
    */
-  public static boolean differ(Query query) {
+  public static boolean differ(String text) {
+    if (!ENDS.stream().allMatch(text::contains)) {
+      return false;
+    }
+    Query query = Cypher.parse(text);
     if (!query.parameterNames().containsAll(ENDS) || !query.parameterNames().contains("limit")) {
       return false;
     }
+    return differ(query.shape(), query);
+  }
+
+  /**
+   * A row comes from one branch of a union, so if only those compare, each may have its own key.
+   */
+  private static boolean differ(Block block, Query query) {
+    List<Expr> calls = callsIn(block);
+    for (Clause clause : block.clauses()) {
+      List<Block> branches =
+          switch (clause) {
+            case Clause.Union union -> union.branches();
+            case Clause.Apply apply -> List.of(apply.body());
+            default -> List.of();
+          };
+      if (!calls.isEmpty()
+          && branches.stream().mapToInt(each -> callsIn(each).size()).sum() == calls.size()) {
+        return branches.stream().anyMatch(each -> differ(each, query));
+      }
+    }
     List<List<Expr>> candidates =
-        comparisonsOfEnds(query).stream()
+        comparisonsOfEnds(calls, query).stream()
             .map(call -> possibleKeys(call, query))
             .filter(keys -> !keys.isEmpty())
             .toList();
@@ -29,14 +59,15 @@ public final class PageKeys {
             .noneMatch(key -> candidates.stream().allMatch(keys -> keys.contains(key)));
   }
 
+  private static List<Expr> callsIn(Block block) {
+    return Parts.of(block)
+        .filter(part ->
+            part instanceof Expr.Call(var function, _) && function == ScalarFunction.SORTS_AFTER)
+        .toList();
+  }
+
   /** An end that no call names may reach any of them through a variable. */
-  private static List<Expr> comparisonsOfEnds(Query query) {
-    List<Expr> calls =
-        Parts.of(query.shape())
-            .filter(part ->
-                part instanceof Expr.Call(var function, _)
-                    && function == ScalarFunction.SORTS_AFTER)
-            .toList();
+  private static List<Expr> comparisonsOfEnds(List<Expr> calls, Query query) {
     boolean namesBoth =
         ENDS.stream()
             .allMatch(end -> calls.stream().anyMatch(call -> reads(call, List.of(end), query)));
@@ -54,7 +85,7 @@ public final class PageKeys {
   private static List<Expr> possibleKeys(Expr call, Query query) {
     return call.children().stream()
         .filter(side -> !reads(side, ENDS, query))
-        .map(key -> asWritten(key, query))
+        .map(key -> Outline.of(key, query))
         .toList();
   }
 
@@ -63,11 +94,5 @@ public final class PageKeys {
         .anyMatch(part ->
             part instanceof Expr.Parameter parameter
                 && names.contains(String.valueOf(query.nameOf(parameter))));
-  }
-
-  private static Expr asWritten(Expr key, Query query) {
-    return key instanceof Expr.Parameter parameter
-        ? query.asWritten(parameter)
-        : key.mapOperands(operand -> asWritten(operand, query));
   }
 }

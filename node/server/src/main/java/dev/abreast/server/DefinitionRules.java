@@ -159,11 +159,8 @@ public final class DefinitionRules {
 
   /** A client can't read a named query, so it can't see that a long list would lose rows. */
   static void requireOnePageKey(String name, Definition definition) {
-    if (definition instanceof Definition.Query query
-        && PageKeys.differ(Cypher.parse(query.member().query()))) {
-      throw refusal(
-          name,
-          "give sortsAfter the same key for $after and $until, or a long list can lose rows. If this is no long list, rename one of them");
+    if (definition instanceof Definition.Query query && PageKeys.differ(query.member().query())) {
+      throw refusal(name, PageKeys.REMEDY);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.abreast.live.terms;
 import dev.abreast.cypher.ConstraintListing;
 import dev.abreast.cypher.Coverage;
 import dev.abreast.cypher.Cypher;
+import dev.abreast.cypher.PageKeys;
 import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.Signature;
@@ -100,8 +101,19 @@ public record Caller(Map<String, @Nullable Object> claims, boolean isConfined) {
     }
     Member text =
         name == null ? withRight(asked) : find(asked, Definition.Query.class, definitions).member();
+    if (name != null) {
+      requireOnePageKey(name, text);
+    }
     Member confined = confine(text, policiesFor(asked, definitions), useOf(asked));
     return bind(confined, parser.apply(confined), asked.params());
+  }
+
+  /** Earlier releases stored such lists, and a client can't read a named query to see the fault. */
+  private static void requireOnePageKey(String name, Member text) {
+    if (PageKeys.differ(text.query())) {
+      throw new AbreastException(
+          ErrorCode.BAD_QUERY, "\"%s\" must be defined again: %s".formatted(name, PageKeys.REMEDY));
+    }
   }
 
   /**

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class CallerTest {
   private static final Definition ECHO =
@@ -40,6 +42,37 @@ final class CallerTest {
         List.of(Double.POSITIVE_INFINITY, List.of(List.of(1.5)), Map.of("end", 1.5))) {
       assertThat(call(end).params()).containsEntry("end", end);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      textBlock =
+          """
+          [p.n, p.id]                       @ [p.id]
+          [COUNT { (p)-[:KNOWS]->() }, p.id] @ [COUNT { (p)<-[:KNOWS]-() }, p.id]
+          [x IN p.tags | x + 1]             @ [x IN p.tags | x + 2]
+          [(p)-->(a)-->(b) | a.id]          @ [(p)-->(a)-->(b) | b.id]
+          """)
+  void aStoredLongListIsServedOnlyIfItHasOneKey(String key, String other) {
+    String list =
+        "MATCH (p:P) WHERE sortsAfter(%s, $after) AND NOT sortsAfter(%s, $until)"
+            + " RETURN p.id AS id LIMIT $limit";
+    String sound = list.formatted(key, key);
+    String unsound = list.formatted(key, other);
+    for (String text : List.of(sound, sound + " UNION " + list.formatted(other, other))) {
+      assertThat(callStored(text).query()).isEqualTo(text);
+    }
+    for (String text : List.of(unsound, sound + " UNION " + unsound)) {
+      assertThatThrownBy(() -> callStored(text))
+          .hasMessageContainingAll("\"list\" must be defined again", "the same key");
+    }
+  }
+
+  private static Member callStored(String text) {
+    var entry = new Definitions.Entry(new Definition.Query(new Member(text), true), 1);
+    var definitions = new Definitions(1, new TreeMap<>(Map.of("list", entry)));
+    return Caller.ANONYMOUS.resolve(Member.named("list", Map.of()), definitions);
   }
 
   private static Member call(Object end) {

@@ -1,0 +1,103 @@
+package dev.abreast.cypher;
+
+import dev.abreast.cypher.ast.Block;
+import dev.abreast.cypher.ast.Clause;
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Expr.Variable;
+import dev.abreast.cypher.ast.Hop;
+import dev.abreast.cypher.ast.Parts;
+import dev.abreast.cypher.ast.PatternVertex;
+import dev.abreast.cypher.ast.SortKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * An expression without what tells two copies of one text apart: the places of its literals, its
+ * own variables, and the stages of its clauses. Expressions with equal outlines have equal values.
+ */
+final class Outline {
+  private final Query query;
+  private final Set<Variable> free;
+  private final Map<Variable, Variable> own = new HashMap<>();
+
+  private Outline(Query query, Set<Variable> free) {
+    this.query = query;
+    this.free = free;
+  }
+
+  /** It is only to be compared. */
+  static Expr of(Expr expr, Query query) {
+    return new Outline(query, Parts.freeVariables(expr)).expr(expr);
+  }
+
+  private Variable variable(Variable old) {
+    if (!free.contains(old) && !own.containsKey(old)) {
+      own.put(old, Variable.unnamed(-1 - own.size()));
+    }
+    return own.getOrDefault(old, old);
+  }
+
+  private Expr expr(Expr old) {
+    return switch (old) {
+      case Variable variable -> variable(variable);
+      case Expr.Parameter parameter -> query.asWritten(parameter);
+      case Expr.Subquery subquery -> subquery.with(block(subquery.body()));
+      case Expr.Comprehension(var element, var list, var filter, var result) ->
+          new Expr.Comprehension(variable(element), expr(list), expr(filter), expr(result));
+      case Expr.Quantified(var quantifier, var element, var list, var test) ->
+          new Expr.Quantified(quantifier, variable(element), expr(list), expr(test));
+      case Expr.Reduce(var total, var initial, var element, var list, var step) ->
+          new Expr.Reduce(
+              variable(total), expr(initial), variable(element), expr(list), expr(step));
+      default -> old.mapOperands(this::expr);
+    };
+  }
+
+  private Block block(Block old) {
+    return new Block(
+        old.imports().stream().map(this::variable).toList(),
+        old.clauses().stream().map(this::clause).toList(),
+        old.columns().stream().map(this::variable).toList(),
+        old.order().stream()
+            .map(key -> new SortKey(variable(key.variable()), key.order()))
+            .toList());
+  }
+
+  /** Any other kind of clause stays as it is, and so equals no copy. */
+  private Clause clause(Clause old) {
+    return switch (old) {
+      case Clause.Match match when match.barrier().isOpen() ->
+          new Clause.Match(
+              0,
+              match.nodes().stream().map(this::node).toList(),
+              match.hops().stream().map(this::hop).toList(),
+              match.conditions().stream().map(this::expr).toList());
+      case Clause.Let(_, List<Clause.Binding> bindings) ->
+          new Clause.Let(
+              0,
+              bindings.stream()
+                  .map(each -> new Clause.Binding(variable(each.variable()), expr(each.value())))
+                  .toList());
+      default -> old;
+    };
+  }
+
+  private PatternVertex node(PatternVertex old) {
+    return new PatternVertex(
+        variable(old.variable()), old.bound(), old.label(), old.isFirstLabel());
+  }
+
+  private Hop hop(Hop old) {
+    return new Hop(
+        variable(old.left()),
+        variable(old.edge()),
+        variable(old.right()),
+        old.bound(),
+        old.types(),
+        old.direction(),
+        old.length(),
+        old.search());
+  }
+}
