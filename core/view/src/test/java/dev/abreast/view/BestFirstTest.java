@@ -8,18 +8,24 @@ import dev.abreast.model.Commit;
 import dev.abreast.model.Member;
 import dev.abreast.model.MemberResult;
 import dev.abreast.model.VertexId;
-import dev.abreast.view.terms.ViewLimits;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A ranking by a calculation takes the best edges of a copied hub first, and stops there. */
+@ParameterizedClass
+@EnumSource(Strategy.class)
 final class BestFirstTest {
   private static final int OFFERS = 3000;
   private static final VertexId MARKET = new VertexId("Market", 0);
 
   @AutoClose private final Graph graph = new Graph();
+
+  @Parameter private Strategy strategy;
 
   @ParameterizedTest
   @ValueSource(
@@ -62,7 +68,7 @@ final class BestFirstTest {
 
   /** The first view walks the hub, the second copies it, and the third finds the copy. */
   private long workWithACopy(Member member) {
-    var planner = new Planner(ViewLimits.DEFAULT);
+    var planner = strategy.planner();
     MemberResult walked =
         new Watched(planner, planner.key(member), graph).catchUp().toMemberResult();
     var second = new Watched(planner, planner.key(member), graph);

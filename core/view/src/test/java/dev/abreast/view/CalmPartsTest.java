@@ -11,25 +11,32 @@ import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
 import dev.abreast.oracle.NaiveEvaluator;
 import dev.abreast.oracle.NaiveStore;
-import dev.abreast.view.terms.ViewLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shared part takes in the busy writes, and wakes its views only for what they can show. */
+@ParameterizedClass
+@EnumSource(Strategy.class)
 final class CalmPartsTest {
   private static final int FANS = 100;
   private static final int SONGS = 100;
   private static final VertexId BAND = new VertexId("Band", 0);
 
-  private final Planner planner = new Planner(ViewLimits.DEFAULT);
+  private final Planner planner;
   private final Graph graph = new Graph();
   private final NaiveStore naive = new NaiveStore();
+
+  CalmPartsTest(Strategy strategy) {
+    planner = strategy.planner();
+  }
 
   @BeforeEach
   void populate() {
@@ -116,6 +123,7 @@ final class CalmPartsTest {
         new Member(
             "MATCH (:Band {id: 0})<-[:BY]-(s:Song) WHERE NOT (s)<--(:Fan {id: 0}) RETURN s.id ORDER BY s.plays DESC LIMIT 3");
     Watched view = watch(member);
+    view.spendCredit(i -> setPlays(98, 98_002L + i % 2));
     int advances = view.advances;
     setPlays(98, 98_001L);
     check(member, view);

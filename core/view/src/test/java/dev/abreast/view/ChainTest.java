@@ -16,16 +16,24 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a view keeps and does where one lookup follows several hops. */
+@ParameterizedClass
+@EnumSource(Strategy.class)
 final class ChainTest {
   private static final int ITEMS = 10_000;
   private static final int MAKERS = 20;
   private static final String OF_THE_SITE = "MATCH (:Site {id: 1})-[:HAS]->(i:Item)";
 
-  @AutoClose private final Warehouse warehouse = new Warehouse(ITEMS);
+  @AutoClose private final Warehouse warehouse;
+
+  ChainTest(Strategy strategy) {
+    warehouse = new Warehouse(ITEMS, strategy.planner());
+  }
 
   @Test
   void hopsThatFindOneEdgeKeepNoRowsAndNoWatches() {
@@ -214,17 +222,23 @@ final class ChainTest {
       String query =
           start + "-[:IN]->(b:Bin) WHERE i.note CONTAINS 'rag' RETURN i.id, b.size" + order;
       Watched watched = warehouse.watch(query);
+      watched.spendCredit(this::putBack);
+      long reached = watched.watchesReached();
 
       for (int i = 0; i < 100; i++) {
-        warehouse.commit(unlink(item(i), "IN", bin(i / 4)));
-        warehouse.commit(link(item(i), "IN", bin(i / 4)));
+        putBack(i);
         watched.catchUp();
       }
 
       assertAgrees(watched, query);
-      assertThat(watched.watchesReached()).as(start).isBetween(1L, 10L);
+      assertThat(watched.watchesReached() - reached).as(start).isBetween(1L, 10L);
       watched.close();
     }
+  }
+
+  private void putBack(int item) {
+    warehouse.commit(unlink(item(item), "IN", bin(item / 4)));
+    warehouse.commit(link(item(item), "IN", bin(item / 4)));
   }
 
   private void addMakers() {

@@ -17,10 +17,15 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query that is cheap to evaluate is served, whatever came before it. */
+@ParameterizedClass
+@EnumSource(Strategy.class)
 final class CheapQueriesTest {
   private static final int ITEMS = 10_000;
   private static final VertexId USER = new VertexId("User", 1);
@@ -34,9 +39,11 @@ final class CheapQueriesTest {
       "MATCH (i:Item) WHERE EXISTS { (:Site {id: %d})-[:HAS]->(i) }"
           + " RETURN i.id ORDER BY i.price LIMIT %d";
 
+  @Parameter private Strategy strategy;
+
   @Test
   void aJoinWithoutItsIndexDoesNotScanForEachRow() {
-    try (var warehouse = new Warehouse(ITEMS)) {
+    try (var warehouse = new Warehouse(ITEMS, strategy.planner())) {
       ViewKey key =
           warehouse.key("MATCH (o:Order) MATCH (i:Item {price: o.price}) RETURN count(*)");
       commit(warehouse, 1, id -> put(new VertexId("Order", id), Map.of("price", 0L)));
@@ -61,7 +68,7 @@ final class CheapQueriesTest {
         "point.distance(i.at, point({x: o.price + 0.5, y: 0})) < 1"
       })
   void norDoesAJoinByARange(String condition) {
-    try (var warehouse = new Warehouse(ITEMS)) {
+    try (var warehouse = new Warehouse(ITEMS, strategy.planner())) {
       commit(
           warehouse, ITEMS, id -> put(item(id), Map.of("size", 0L, "at", Point.cartesian(id, 0))));
       commit(warehouse, 4000, id -> put(new VertexId("Order", id), Map.of("price", 5L * id)));
@@ -88,7 +95,7 @@ final class CheapQueriesTest {
 
   @Test
   void aRankingStartsOverBeforeItHasTakenInManyCandidates() {
-    try (var warehouse = new Warehouse(ITEMS)) {
+    try (var warehouse = new Warehouse(ITEMS, strategy.planner())) {
       warehouse.commit(
           put(USER, Map.of()), put(EMPTY_SITE, Map.of()), link(USER, "LIKES", EMPTY_SITE));
       Watched watched = warehouse.watch(LIKED);
@@ -101,7 +108,7 @@ final class CheapQueriesTest {
 
   @Test
   void aRankingThatLacksFewRowsTakesFewMoreCandidates() {
-    try (var warehouse = new Warehouse(ITEMS)) {
+    try (var warehouse = new Warehouse(ITEMS, strategy.planner())) {
       stockSecondSite(warehouse, 49, 400);
       Watched watched = warehouse.watch(STOCKED.formatted(2, 50));
 
@@ -144,7 +151,7 @@ final class CheapQueriesTest {
 
   @Test
   void aViewThatStopsSharingComparesItsRowsWithThoseOfTheOtherPlan() {
-    try (var warehouse = new Warehouse(ITEMS)) {
+    try (var warehouse = new Warehouse(ITEMS, strategy.planner())) {
       warehouse.commit(put(EMPTY_SITE, Map.of("name", "south")), put(USER, Map.of()));
       warehouse.commit(link(USER, "MEMBER", SITE), link(USER, "ADMIN", SITE));
       commit(warehouse, 200, id -> put(new VertexId("User", 2 + id), Map.of()));
@@ -219,7 +226,7 @@ final class CheapQueriesTest {
 
   @Test
   void aMalformedRegularExpressionFailsBeforeAnyMatchIsPriced() {
-    try (var warehouse = new Warehouse(1)) {
+    try (var warehouse = new Warehouse(1, strategy.planner())) {
       warehouse.commit(put(SITE, Map.of("name", "a".repeat(50_000))));
       String regex = "a,b{9}" + "[".repeat(1980);
 
@@ -229,8 +236,8 @@ final class CheapQueriesTest {
     }
   }
 
-  private static Warehouse limited(long work, long memoryBytes) {
-    return new Warehouse(ITEMS, new Planner(new ViewLimits(1000, work, memoryBytes)));
+  private Warehouse limited(long work, long memoryBytes) {
+    return new Warehouse(ITEMS, strategy.planner(new ViewLimits(1000, work, memoryBytes)));
   }
 
   private static void commit(Warehouse warehouse, int count, IntFunction<Change> change) {

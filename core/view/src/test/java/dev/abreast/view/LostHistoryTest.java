@@ -31,7 +31,7 @@ final class LostHistoryTest {
       })
   void anAdvanceThatLosesItsStartOnTheWayAsksToStartOver(String query) {
     try (Graph graph = new Graph(new GraphOptions(100, 1 << 20))) {
-      Planner planner = new Planner(ViewLimits.DEFAULT);
+      Planner planner = Strategy.OPERATORS_ONLY.planner();
       graph.apply(
           0, Commit.of(Roads.setClosed(0, false), Roads.setClosed(1, false), road(0, 1, 5L)));
       Watched watched = new Watched(planner, planner.key(new Member(query)), graph);

@@ -17,15 +17,25 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A ranking by the sum of two hops, whose bound means something else for each first hop. */
+@ParameterizedClass
+@EnumSource(Strategy.class)
 final class RankedPathsTest {
   private static final int ITEMS = 30;
   private static final String QUERY =
       "MATCH (:Site {id: 1})-[h:HAS]->(i:Item)-[s:SOLD_BY]->(shop:Shop)"
           + " RETURN i.id, shop.id ORDER BY h.rank + s.km LIMIT 1";
 
-  @AutoClose private final Warehouse warehouse = new Warehouse(ITEMS);
+  private final Strategy strategy;
+  @AutoClose private final Warehouse warehouse;
+
+  RankedPathsTest(Strategy strategy) {
+    this.strategy = strategy;
+    warehouse = new Warehouse(ITEMS, strategy.planner());
+  }
 
   @BeforeEach
   void openShops() {
@@ -40,13 +50,15 @@ final class RankedPathsTest {
   @Test
   void itSiftsEachRowOnlyOnceItHasBeenWokenInVain() {
     Watched watched = warehouse.watch(QUERY);
+    watched.spendCredit(i -> sell(i % ITEMS, 19, 4000L + i));
+    int advances = watched.advances;
     long leanBytes = watched.view.memoryBytes();
 
     for (int i = 0; i < 100; i++) {
       sell(i % ITEMS, 19, 5000L + i);
       assertThat(watched.catchUp().rows()).containsExactly(List.of(0L, 0L));
     }
-    assertThat(watched.advances).isBetween(2, 8);
+    assertThat(watched.advances - advances).isBetween(1, 7);
     assertThat(watched.view.memoryBytes()).isGreaterThan(leanBytes);
 
     sell(7, 19, 1);
@@ -58,7 +70,7 @@ final class RankedPathsTest {
 
   @Test
   void aViewThatHasNoMemoryForThoseSievesLeavesNoWatchBehind() {
-    var planner = new Planner(new ViewLimits(10, 1_000_000, 32_000));
+    var planner = strategy.planner(new ViewLimits(10, 1_000_000, 32_000));
     var watched = new Watched(planner, planner.key(new Member(QUERY)), warehouse.graph);
     watched.catchUp();
     for (int i = ITEMS; i < 1000 && watched.view.memoryBytes() < 20_000; i++) {

@@ -123,7 +123,7 @@ final class RowViewTest {
   void aHubIsKnownBeforeAnyOfItsDriversIsRead() {
     addLoads(1, 100_000, 3000);
     Watched watched = watch(UNBOUNDED + " LIMIT 5");
-    var operators = new Planner(ViewLimits.DEFAULT);
+    var operators = Strategy.OPERATORS_ONLY.planner();
     var alone = new Watched(operators, operators.key(new Member(UNBOUNDED + " LIMIT 5")), graph);
     views.add(alone);
     check(watched);

@@ -21,16 +21,24 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * The work that views skip, on graphs too large for the naive evaluator, and where they may not.
  */
+@ParameterizedClass
+@EnumSource(Strategy.class)
 class ShortcutTest {
   private static final int ITEMS = 10_000;
   private static final String BEST_RANKS =
       "MATCH (:Site {id: 1})-[h:HAS]->(i:Item) RETURN i.id ORDER BY h.rank + 1 LIMIT 2";
 
-  @AutoClose private final Warehouse warehouse = new Warehouse(ITEMS);
+  @AutoClose private final Warehouse warehouse;
+
+  ShortcutTest(Strategy strategy) {
+    warehouse = new Warehouse(ITEMS, strategy.planner());
+  }
 
   @Test
   void aRangeIsSoughtAndWakesOnlyForValuesThatEnterOrLeaveIt() {

@@ -11,13 +11,17 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A view whose arguments make the plan that suits most a very bad one. */
+@ParameterizedClass
+@EnumSource(Strategy.class)
 final class SurpriseTest {
   private static final int TICKETS = 200_000;
   private static final int OF_THE_HUB = 40_000;
 
-  @AutoClose private final Warehouse warehouse = new Warehouse(1);
+  @AutoClose private final Warehouse warehouse;
 
   /** Customer 0 and agent 1 are hubs, so neither end suits every view. */
   private void fileTickets() {
@@ -34,6 +38,10 @@ final class SurpriseTest {
         batch.clear();
       }
     }
+  }
+
+  SurpriseTest(Strategy strategy) {
+    warehouse = new Warehouse(1, strategy.planner());
   }
 
   @Test

@@ -17,8 +17,8 @@ public final class ThreeWays {
   private ThreeWays() {}
 
   /**
-   * The result after the commits: from the naive evaluator, from a fresh read, and from a view that
-   * was opened on the empty graph and has followed each commit.
+   * The result after the commits: from the naive evaluator, from a fresh read, and from a view of
+   * each strategy that was opened on the empty graph and has followed each commit.
    */
   public static List<MemberResult> results(Member member, List<Commit> commits) {
     Planner planner = new Planner(ViewLimits.DEFAULT);
@@ -27,17 +27,24 @@ public final class ThreeWays {
     try (Graph graph = new Graph()) {
       Watched watched = new Watched(planner, key, graph);
       watched.buildIndexes();
+      Planner other = Strategy.OPERATORS_ONLY.planner();
+      // Unless it is a row view, it runs on the operators already.
+      Watched second =
+          watched.view instanceof RowView ? new Watched(other, other.key(member), graph) : watched;
       Result live = watched.catchUp();
+      Result ofOperators = second.catchUp();
       for (Commit commit : commits) {
         naive.apply(TIME_MILLIS, commit);
         graph.apply(TIME_MILLIS, commit);
         live = watched.catchUp();
+        ofOperators = second.catchUp();
       }
       watched.close();
       return List.of(
           NaiveEvaluator.evaluate(member, naive.newest()),
           Watched.read(planner, key, graph.pinNewest()).toMemberResult(),
-          live.toMemberResult());
+          live.toMemberResult(),
+          ofOperators.toMemberResult());
     }
   }
 }

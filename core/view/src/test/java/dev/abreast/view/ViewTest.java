@@ -21,14 +21,22 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases that incremental engines are known to get wrong, and the limits. */
+@ParameterizedClass
+@EnumSource(Strategy.class)
 class ViewTest {
   private static final ViewLimits SMALL = new ViewLimits(10, 1_000_000, 1 << 20);
 
-  @AutoClose private final Warehouse warehouse = new Warehouse(8, new Planner(SMALL));
+  @AutoClose private final Warehouse warehouse;
+
+  ViewTest(Strategy strategy) {
+    warehouse = new Warehouse(8, strategy.planner(SMALL));
+  }
 
   @Test
   void oneCommitThatChangesBothHopsCountsThePathOnce() {

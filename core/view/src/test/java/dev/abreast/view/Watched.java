@@ -6,6 +6,7 @@ import dev.abreast.graph.Graph;
 import dev.abreast.graph.IndexDefinition;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.view.leeway.Leeway;
+import dev.abreast.view.operator.Tuning;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Router;
@@ -16,6 +17,7 @@ import dev.abreast.view.watch.Watches;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -34,6 +36,9 @@ final class Watched implements Watches {
   /** What happens between the beginning of an advance and its work. */
   Runnable onceBegun = () -> {};
 
+  /** The views that take each part. A test may give many views one map, as a node does. */
+  Map<ViewKey, Dependents<Watched>> dependents = new HashMap<>();
+
   int advances;
   int mostWatches;
 
@@ -44,7 +49,6 @@ final class Watched implements Watches {
   private final Router router = new Router(index.interest, 0);
   private int watches;
   private int relays;
-  private final Dependents<Watched> dependents = new Dependents<>();
   private Map<ViewKey, Result> partResults = Map.of();
   private boolean wantsIndexes;
   private Snapshot at;
@@ -52,12 +56,15 @@ final class Watched implements Watches {
   Watched(Planner planner, ViewKey key, Graph graph) {
     this.graph = graph;
     this.view = planner.watch(key, graph.pinNewest(), this);
-    dependents.add(key, this);
     this.planner = planner;
   }
 
   static void buildIndexes(View view, Graph graph) {
-    for (IndexDefinition index : view.indexes()) {
+    build(view.indexes(), graph);
+  }
+
+  private static void build(List<IndexDefinition> indexes, Graph graph) {
+    for (IndexDefinition index : indexes) {
       while (!graph.buildIndex(index)) {}
     }
   }
@@ -71,6 +78,10 @@ final class Watched implements Watches {
 
   void buildIndexes() {
     buildIndexes(view, graph);
+    if (view instanceof RowView) {
+      // A node also builds those that the operators would need to take it over.
+      build(planner.indexesToWatch(view.key(), graph.pinNewest()), graph);
+    }
     wantsIndexes = true;
     parts.values().forEach(Watched::buildIndexes);
   }
@@ -88,8 +99,9 @@ final class Watched implements Watches {
       partResults.forEach((key, before) -> {
         if (results.containsKey(key) && !before.equals(results.get(key))) {
           Leeway leeway = view.leeway();
-          dependents.refile(view.key(), this, leeway == null ? null : leeway.in(key));
-          dependents.forEachConcerned(before, results.get(key), _ -> due[0] = true);
+          Dependents<Watched> ofPart = dependents.computeIfAbsent(key, _ -> new Dependents<>());
+          ofPart.refile(view.key(), this, leeway == null ? null : leeway.in(key));
+          ofPart.forEachConcerned(before, results.get(key), each -> due[0] |= equals(each));
         }
       });
     }
@@ -140,6 +152,27 @@ final class Watched implements Watches {
         .filter(key -> !results.containsKey(key))
         .forEach(key -> parts.remove(key).close());
     return results;
+  }
+
+  /**
+   * A row view has a credit for changes that don't show, and then hands over to the operators. This
+   * repeats such a change until it has, and fails if the view would waste work on it for ever.
+   */
+  void spendCredit(IntConsumer vainChange) {
+    for (int i = 0; view instanceof RowView rows && !rows.isHandedOver(); i++) {
+      assertThat(i).as("changes in vain").isLessThan(Tuning.DEFAULT.rowDrivers());
+      vainChange.accept(i);
+      catchUp();
+    }
+  }
+
+  /** Takes a better plan if there is one, as a node's housekeeping has it do. */
+  void review() {
+    planner.review(graph.pinNewest(), Integer.MAX_VALUE).forEach(each -> each.adopt().run());
+    if (view.isOutdated()) {
+      forget();
+      catchUp();
+    }
   }
 
   /** Makes the next advance start over, as when history is lost. */

@@ -12,20 +12,27 @@ import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
 import dev.abreast.view.terms.ViewKey;
-import dev.abreast.view.terms.ViewLimits;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A view of what has happened lately passes over the past, and stays exact as the clock moves. */
+@ParameterizedClass
+@EnumSource(Strategy.class)
 final class WindowsTest {
   private static final int POSTS = 10_000;
   private static final VertexId ME = new VertexId("User", 0);
 
-  private final Planner planner = new Planner(ViewLimits.DEFAULT);
+  private final Planner planner;
+
+  WindowsTest(Strategy strategy) {
+    planner = strategy.planner();
+  }
 
   @Test
   void aRowThatChangesLaterLeavesNothingBehind() {

@@ -17,20 +17,29 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What views do and keep, so that a slide into recomputation or into hoarding fails. */
+@ParameterizedClass
+@EnumSource(Strategy.class)
 class WorkTest {
   private static final int ITEMS = 10_000;
 
-  @AutoClose private final Warehouse warehouse = new Warehouse(ITEMS);
+  private final Strategy strategy;
+  @AutoClose private final Warehouse warehouse;
+
+  WorkTest(Strategy strategy) {
+    this.strategy = strategy;
+    warehouse = new Warehouse(ITEMS, strategy.planner());
+  }
 
   @ParameterizedTest
   @EnumSource
   void aSmallChangeCostsTheSameOnAHundredTimesTheInput(OperatorCase operator) {
-    try (Warehouse small = new Warehouse(ITEMS / 100)) {
+    try (Warehouse small = new Warehouse(ITEMS / 100, strategy.planner())) {
       double few = workOfSmallChanges(operator, small);
       assertThat(few).isPositive();
       assertThat(workOfSmallChanges(operator, warehouse)).isLessThan(1.5 * few);
@@ -74,11 +83,15 @@ class WorkTest {
     Watched watched = warehouse.watch("MATCH (i:Item {id: 0}) RETURN i.note");
     warehouse.commit(put(item(0), Map.of("note", "fragile")));
     assertThat(watched.catchUp().rows()).containsExactly(List.of("fragile"));
+    if (watched.view instanceof RowView) {
+      watched.review();
+    }
+    int advances = watched.advances;
 
     warehouse.commit(put(item(0), Map.of("price", 77L)));
     watched.catchUp();
 
-    assertThat(watched.advances).isEqualTo(2);
+    assertThat(watched.advances).isEqualTo(advances);
   }
 
   @ParameterizedTest
@@ -162,7 +175,7 @@ class WorkTest {
 
   @Test
   void viewsThatWalkOneHubAtOneRevisionShareTheWalkButNotTheirConditions() {
-    try (Warehouse small = new Warehouse(50)) {
+    try (Warehouse small = new Warehouse(50, strategy.planner())) {
       String query = "MATCH (s:Site {id: 1})-[h:HAS]->(i:Item) WHERE s.open AND h.rank <> ";
       List<Watched> views =
           IntStream.range(0, 5)
@@ -276,7 +289,7 @@ class WorkTest {
   @Test
   void stateThatComesAndGoesLeavesNoMemoryAndNoWatchBehind() {
     for (OperatorCase operator : OperatorCase.values()) {
-      try (Warehouse small = new Warehouse(40)) {
+      try (Warehouse small = new Warehouse(40, strategy.planner())) {
         Watched watched = small.watch(operator.query);
         for (int i = 0; i < 60; i++) {
           small.changeALittle();
@@ -286,12 +299,20 @@ class WorkTest {
           small.commit(new Change.Delete(item(i)), new Change.Delete(bin(i / 4)));
           watched.catchUp();
         }
+        long bytes = watched.view.memoryBytes();
+        int watches = watched.watchCount();
         Watched fresh = small.watch(operator.query);
+        if (watched.view instanceof RowView rows && rows.isHandedOver()) {
+          // A new view would be a row view, so this one starts over to be compared with.
+          fresh = watched;
+          fresh.forget();
+          fresh.catchUp();
+        }
         // A count that was once large leaves its column a byte wider.
-        assertThat(watched.view.memoryBytes() - fresh.view.memoryBytes())
+        assertThat(bytes - fresh.view.memoryBytes())
             .as("%s", operator)
             .isBetween(0L, operator == OperatorCase.UNWIND ? 1L : 0L);
-        assertThat(watched.watchCount()).as("%s", operator).isEqualTo(fresh.watchCount());
+        assertThat(watches).as("%s", operator).isEqualTo(fresh.watchCount());
       }
     }
   }

@@ -52,7 +52,9 @@ final class UnitSieve implements Sieve.Test {
   private final @Nullable Object[] arguments;
   private final RowList sources;
 
-  /** Present if the view is narrowed. The operators would then hold back no more than this does. */
+  /**
+   * Present if the view is narrowed. The operators would then hold back little more than this does.
+   */
   final OptionalLong bound;
 
   UnitSieve(
@@ -83,10 +85,18 @@ final class UnitSieve implements Sieve.Test {
       passes = true;
     }
     plan.sieveYield.count(passes);
-    if (!passes && bound.isEmpty()) {
+    if (!passes && (bound.isEmpty() || mayLieBehindRejectedDriver(event))) {
       allowance--;
     }
     return passes;
+  }
+
+  /**
+   * A change behind a driver comes as its arrival. A view with no bound has few rows, and the
+   * operators would then hear only of what lies behind those.
+   */
+  private boolean mayLieBehindRejectedDriver(Event event) {
+    return bound.getAsLong() == Sieve.NO_BOUND && event.before() == null;
   }
 
   private boolean differs(Event event) {
