@@ -38,6 +38,8 @@ so only a second unplanned failure has this effect. A crash of both still waits 
 
 ## A standby
 
+This first design lost commits, and [another](replacing-a-voter.md) has taken its place.
+
 The leader adds the standby and then removes the silent voter, with the checks that an operator's commands get. Removing first would bar growth to five.
 
 The new question was the replaced voter, whose supervisor may start it again on its own disk. The promise counts such a voter towards the minority, and here no person has decided that.

@@ -102,8 +102,9 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | [Long results of commits](long-results.md) | a voter never has many of them on its heap at once | the share of steps for new ones, and 8 MiB an entry for repeated ones, in `LongResultsTest`. They are refused once the table of outcomes is half full |
 | [Excluding an absent voter](absent-voters.md) | whoever is vouched for exchanges no message of Raft with the absent voter, and every voter knows the rule | `ExclusionTest` simulates the exchange, `testing/spec` has the rest, and it waits for level 12. `RaftConfig.absenceMillis` shrinks or ends it. It keeps two addresses, in memory |
 | A write-off | no process runs at that address, and the other voters have not restarted since | the operator's word, a check that no voter has just heard from it, and their nonces. `WriteOffTest`. It keeps one list, in memory |
-| A standby | the replaced voter's folder is emptied before the cluster grows | the manual and the leader's log. `changes.pml` shows that nothing else needs it |
-| `VoterFolderCheck` | a leader's summary counts only voters that run and are ready | `FormerVoterTest`. It keeps one address on disk |
+| [A standby](replacing-a-voter.md) | the voters that standbys have replaced are at most a minority, and the minority has not grown since | `ChangeChecks` refuses any other change, `changes.pml` has the rule, and `ReplacementTest` the code. A label keeps at most a minority's addresses |
+| A replacement in one change | no read is confirmed by the new voters alone, and an exclusion outlasts no other change | `VoterChangeTest`, `RestartRulesTest` and `restart.pml` with `SWAP`. An attempt copies the graph at most three times |
+| `RoleCheck` | a folder says that it is a voter's before any quorum counts on it | `FormerVoterTest` and `VoterChangeTest`. It keeps an address and two marks on disk, and one thread until the role is known |
 | [Idle memory for the heap](idle-memory.md) | memory that is unused now can be spared, and the graph's limit leaves room for the whole heap | `HeapTest`, with and without idle memory. It stays within the heap's limit |
 | [Rebalancing](rebalancing.md) | all nodes work out the same flows, and a client that can't move loses nothing | `RebalancingTest` and `ZonesTest`. A third of the simulation's random clusters move consoles all the time. It keeps about 60 bytes for each connection |
 | [A definition's error](member-errors.md) | no cut goes out by a member's old meaning or old error | each is checked before it is sent, which `NamesTest` tries. The names in use take 4 bytes each in a summary, and only defined ones count |

@@ -7,9 +7,10 @@
  * nothing. One moment of that history, chosen freely, is the one that old disks are from. Terms and
  * elections are left out, since restart.pml covers each change by itself.
  *
- * With OWN_DISKS, a removed voter that returns with its own disk counts as no fault. That is what a
- * voter does that a standby has replaced, if nobody has emptied its folder. If that disk had gone
- * back before, it still counts.
+ * A standby replaces a voter in one change. No person has stopped that voter, so it counts as no
+ * fault if it returns with its old list, until the operator has removed it too. A disk that had gone
+ * back before still counts. It may also return on an empty folder, which counts only if the cluster
+ * had grown between the chosen moment and the replacement.
  *
  * A node is a set of flags, and sorting the nodes merges the states that differ only in their names.
  */
@@ -22,6 +23,7 @@
 #define OLD      8  /* it voted at the chosen moment */
 #define MOVED_ON 16 /* it did, and its log has an entry from after that moment */
 #define DAMAGED  32 /* its disk went back, and it has not caught up since */
+#define REPLACED 64 /* a standby has taken its place, and the operator has not removed it */
 
 #define BEFORE    0
 #define CHOSEN    1
@@ -31,6 +33,8 @@
 byte node[NODES];
 byte moment;
 byte most;     /* how far the cluster may grow */
+byte sizeThen; /* at the chosen moment */
+bit hadGrown;  /* since then, when a standby took a place */
 bit underWay;
 bit hadSeveral;
 hidden byte a, b, n, spare, size, faults;
@@ -55,8 +59,6 @@ hidden byte a, b, n, spare, size, faults;
 
 #ifdef SHRINKS_TO_ONE
 #define MAY_REMOVE (COUNT(VOTES) > 1)
-#elif defined(REPLACES_ONLY)
-#define MAY_REMOVE (COUNT(VOTES) > 2 && COUNT(VOTES) % 2 == 0)
 #else
 #define MAY_REMOVE (COUNT(VOTES) > 2)
 #endif
@@ -74,19 +76,27 @@ hidden byte a, b, n, spare, size, faults;
 #define ARE_CAUGHT_UP (COUNT(VOTES) % 2 == 1 || COUNT(VOTES) == 2 || COUNT(VOTES | HOLDS) == COUNT(VOTES))
 #endif
 
-#ifdef REPLACES_ONLY
-#define MAY_ADD (IS_NOT_ALONE && HAS_ROOM && COUNT(VOTES) % 2 == 1)
+#ifdef GROWS_BESIDE_REPLACED
+#define NONE_MAY_RETURN true
 #else
-#define MAY_ADD (IS_NOT_ALONE && HAS_ROOM && ARE_CAUGHT_UP)
+#define NONE_MAY_RETURN (COUNT(VOTES) % 2 == 1 || COUNT(VOTES) == 2 || COUNT(REPLACED) == 0)
 #endif
 
-#ifdef OWN_DISKS
-#define KEPT_BY_REMOVED (OLD | MOVED_ON | DAMAGED)
-#define FAULTY_REMOVED  (COUNT(OLD | MOVED_ON) - COUNT(OLD | MOVED_ON | VOTES))
+#define MAY_ADD (IS_NOT_ALONE && HAS_ROOM && ARE_CAUGHT_UP && NONE_MAY_RETURN)
+
+#ifdef REPLACES_AGAIN
+#define FEW_MAY_RETURN true
 #else
-#define KEPT_BY_REMOVED OLD
-#define FAULTY_REMOVED  (COUNT(OLD) - COUNT(OLD | VOTES))
+#define FEW_MAY_RETURN (COUNT(REPLACED) < (COUNT(VOTES) - 1) / 2)
 #endif
+
+#ifdef REPLACES_BESIDE_LAGGARD
+#define REST_CAUGHT_UP(i) true
+#else
+#define REST_CAUGHT_UP(i) (COUNT(REPLACED) == 0 || COUNT(VOTES | HOLDS) - IS(i, HOLDS) == COUNT(VOTES) - 1)
+#endif
+
+#define MAY_REPLACE(i) (COUNT(VOTES) > 1 && COUNT(VOTES) % 2 == 1 && FEW_MAY_RETURN && REST_CAUGHT_UP(i))
 
 inline noteSize() {
   size = COUNT(VOTES);
@@ -110,8 +120,25 @@ inline catchUp(i) {
   node[i] = node[i] & ~DAMAGED | HOLDS | (IS(i, OLD) && moment >= LOGGED) * MOVED_ON
 }
 
+inline join(i) {
+  node[i] = node[i] & ~REPLACED | VOTES;
+  catchUp(i)
+}
+
 inline add(i) {
-  d_step { !underWay && !IS(i, VOTES) && MAY_ADD -> logEntry(); node[i] = node[i] | VOTES; catchUp(i) }
+  d_step { !underWay && !IS(i, VOTES) && MAY_ADD -> logEntry(); join(i) }
+}
+
+inline replace(i, j) {
+  d_step {
+    !underWay && IS(i, VOTES) && j < NODES && !(node[j % NODES] & (VOTES | REPLACED)) && MAY_REPLACE(i) ->
+    hadGrown = hadGrown || moment != BEFORE && sizeThen < COUNT(VOTES);
+    logEntry(); node[i] = node[i] & ~VOTES | REPLACED; join(j)
+  }
+}
+
+inline removeReplaced(i) {
+  d_step { !underWay && IS(i, REPLACED) -> node[i] = node[i] & OLD }
 }
 
 inline remove(i) {
@@ -129,10 +156,15 @@ inline lose(i) {
   }
 }
 
+/* A voter that is being replaced gets an entry only after a majority of those that stay. */
+#define MOST_WHO_STAY_HOLD (COUNT(REPLACED | VOTED) == 0 || MOST_HOLD(VOTES | VOTED))
+
 inline commit() {
   d_step {
-    underWay && MOST_HOLD(VOTES) && MOST_HOLD(VOTED) ->
-    for (a : 0 .. NODES - 1) { node[a] = node[a] & (IS(a, VOTES) -> ~VOTED : KEPT_BY_REMOVED) };
+    underWay && MOST_HOLD(VOTES) && MOST_HOLD(VOTED) && MOST_WHO_STAY_HOLD ->
+    for (a : 0 .. NODES - 1) {
+      node[a] = node[a] & (IS(a, VOTES) -> ~VOTED : (IS(a, REPLACED) -> ~(VOTED | HOLDS) : OLD))
+    };
     underWay = 0;
     moment = (moment == LOGGED -> COMMITTED : moment);
     noteSize()
@@ -143,6 +175,7 @@ inline chooseMoment() {
   d_step {
     !underWay && moment == BEFORE ->
     for (a : 0 .. NODES - 1) { node[a] = node[a] | IS(a, VOTES) * OLD };
+    sizeThen = COUNT(VOTES);
     moment = CHOSEN
   }
 }
@@ -152,7 +185,10 @@ inline chooseMoment() {
  * never had a second voter makes no promise about old disks.
  */
 inline checkNoMinorityLeads() {
-  faults = COUNT(DAMAGED) + FAULTY_REMOVED;
+  faults = COUNT(DAMAGED) + COUNT(OLD) - COUNT(OLD | VOTES) - COUNT(OLD | REPLACED);
+#ifndef EMPTIED_AFTER_GROWTH
+  faults = faults + hadGrown * COUNT(OLD | MOVED_ON | REPLACED);
+#endif
   n = moment == COMMITTED && !underWay && hadSeveral && COUNT(MOVED_ON | VOTES) == 0;
   assert(!n || faults > MINORITY(COUNT(VOTES))) /* no minority leads */
 }
@@ -168,7 +204,10 @@ inline sortNodes() {
   skip
 }
 
-#define STEPS(i) :: add(i) :: remove(i) :: store(i) :: lose(i)
+#define STEPS(i) \
+  :: add(i) :: remove(i) :: store(i) :: lose(i) :: removeReplaced(i) \
+  :: replace(i, 0) :: replace(i, 1) :: replace(i, 2) :: replace(i, 3) \
+  :: replace(i, 4) :: replace(i, 5) :: replace(i, 6) :: replace(i, 7)
 
 active proctype cluster() {
   byte founders;

@@ -15,12 +15,19 @@
  *
  * With OLD or NEW set, the voters change once, by joint consensus, from the first OLD of the records
  * to the first NEW. Entry 0 is the joint entry, so a log that holds it has begun the change, and one
- * that holds any of `finals` has ended it.
+ * that holds any of `finals` has ended it. With SWAP, the last of four records replaces the third.
+ *
+ * With ANY_EMPTY, any number of disks may be emptied, and none is old. A voter knows that its disk
+ * was empty, so the cluster must then wait, and never go on without a commit.
  *
  * With EXCLUSION, the first two voters may exclude the third, and then vouch for each other. The
  * third goes on taking every step that it can, as a voter does that only seems to be absent.
  */
 
+#ifdef SWAP
+#define OLD 3
+#define NEW 3
+#endif
 #ifndef OLD
 #define OLD VOTERS
 #endif
@@ -49,6 +56,9 @@ typedef Voter {
   unsigned votes : 3;    /* the campaigns that count its vote */
   unsigned acks : 6;     /* the entries for which their leader counts it */
   unsigned heard : 5;    /* the starts whose present round it has answered */
+#ifdef ANY_EMPTY
+  unsigned lost : 5;     /* those of them that it has told that it is damaged */
+#endif
 #ifdef TOKEN
   unsigned owner : 1;    /* it has left the token */
   unsigned named : 1;    /* it was given the token */
@@ -137,13 +147,26 @@ hidden byte a, b, n, best, used, set, down, electable;
 
 /* ---- Who votes, by a log ---- */
 
-#define JOINT             (OLD != NEW)
 #define FEWER             (OLD < NEW -> OLD : NEW)
+#define OLD_SET           FIRST(OLD)
+#ifdef SWAP
+#define JOINT             1
+#define NEW_SET           11
+#define STAYERS           2
+#else
+#define JOINT             (OLD != NEW)
+#define NEW_SET           FIRST(NEW)
+#define STAYERS           FEWER
+#endif
 #define BY(log, old, joint, new) ((log) & finals -> new : ((log) & JOINT -> joint : old))
-#define NAMED(log)        BY(log, OLD, VOTERS, NEW)
-#define STAYING(log)      BY(log, OLD, FEWER, NEW)
-#define MOST(voters, of)  (2 * SIZE((voters) & FIRST(of)) > (of))
-#define QUORUM(voters, log) (MOST(voters, NAMED(log)) && MOST(voters, STAYING(log)))
+#define NAMED(log)        BY(log, OLD_SET, FIRST(VOTERS), NEW_SET)
+#define STAYING(log)      BY(log, OLD_SET, FIRST(STAYERS), NEW_SET)
+#define MOST_OLD(voters)  (2 * SIZE((voters) & OLD_SET) > OLD)
+#define MOST_NEW(voters)  (2 * SIZE((voters) & NEW_SET) > NEW)
+#define MOST_STAYING(voters, log) \
+  BY(log, MOST_OLD(voters), (2 * SIZE((voters) & FIRST(STAYERS)) > STAYERS), MOST_NEW(voters))
+#define QUORUM(voters, log) \
+  (((log) & finals || MOST_OLD(voters)) && (!((log) & JOINT) || MOST_NEW(voters)))
 #define MINORITY(of)      MAX(1, ((of) - 1) / 2)
 
 /* A bound for five voters: the change commits, then old voters restart, and only then one stands. */
@@ -156,19 +179,19 @@ hidden byte a, b, n, best, used, set, down, electable;
 #endif
 
 #ifdef LEAVER_STANDS
-#define MAY_STAND(i)      (i < NAMED(v[i].log))
+#define MAY_STAND(i)      ONE(i, NAMED(v[i].log))
 #else
-#define MAY_STAND(i)      (i < BY(v[i].log, OLD, NEW, NEW))
+#define MAY_STAND(i)      ONE(i, BY(v[i].log, OLD_SET, NEW_SET, NEW_SET))
 #endif
 
 #ifdef NO_GATE
 #define MAY_SEND(i, log, e) true
 #else
-#define MAY_SEND(i, log, e) (released & BIT(e) || i < STAYING(log) || i < STAYING((log) & UP_TO(e)))
+#define MAY_SEND(i, log, e) (released & BIT(e) || ONE(i, STAYING(log) | STAYING((log) & UP_TO(e))))
 #endif
 
 #ifdef NO_STRANGERS
-#define PRE_VOTES(i, j)   (j < NAMED(v[i].log))
+#define PRE_VOTES(i, j)   ONE(j, NAMED(v[i].log))
 #else
 #define PRE_VOTES(i, j)   true
 #endif
@@ -305,6 +328,9 @@ inline load(i) {
 
 inline newRound(number) {
   for (a : 0 .. VOTERS - 1) { v[a].heard = v[a].heard & ~BIT(number - 1) };
+#ifdef ANY_EMPTY
+  for (a : 0 .. VOTERS - 1) { v[a].lost = v[a].lost & v[a].heard };
+#endif
   start[number].term = 0;
   start[number].log = 0
 }
@@ -364,8 +390,14 @@ inline reboot(i) {
 #else
 #define MAY_RESTART(i) (SUM(start != 0) - (v[i].start != 0) < STARTING)
 #endif
+#ifdef ANY_EMPTY
+#define MAY_LOSE(i)    MAY_RESTART(i)
+#define MAY_GO_BACK(i) false
+#else
 #define MAY_LOSE(i) \
   (MAY_RESTART(i) && (v[i].damaged || SUM(damaged) < MINORITY((committed & finals -> NEW : FEWER))))
+#define MAY_GO_BACK(i) MAY_LOSE(i)
+#endif
 
 inline restart(i) {
   d_step { MAY_RESTART(i) -> reboot(i); skip }
@@ -387,7 +419,7 @@ inline emptyDisk(i) {
 /* Any log that some leader had, up to the voter's term, whether or not this voter ever held it. */
 inline oldDisk(i, e) {
   d_step {
-    TERM_OF(e) <= v[i].term && PREFIX(e) & BIT(e) && MAY_LOSE(i) &&
+    TERM_OF(e) <= v[i].term && PREFIX(e) & BIT(e) && MAY_GO_BACK(i) &&
     MAY_SEND(i, written[TERM_OF(e)], e) ->
     lose(i, PREFIX(e), TERM_OF(e))
   }
@@ -428,19 +460,32 @@ inline barrier(i, e) {
 
 #define HEARD(i)    (WHO(heard & BIT(v[i].start - 1)) | BIT(i))
 #define HIGHEST(i)  MAX(start[v[i].start].log, v[i].log)
-#define ALL_OF(i, count) ((HEARD(i) & FIRST(count)) == FIRST(count))
+#define ALL_OF(i, voters) ((HEARD(i) & voters) == voters)
 
 /* A voter's list is the new one from the moment that the change has committed. */
-#define MAY_BE_OUTGROWN(i) (committed & finals && STAYING(HIGHEST(i)) / 2 + 1 <= MINORITY(NEW))
+#define MAY_BE_OUTGROWN(i) (committed & finals && BY(HIGHEST(i), OLD, STAYERS, NEW) / 2 + 1 <= MINORITY(NEW))
 
 #if defined(SOME_ANSWERS)
 #define HAS_HEARD(i) (SIZE(HEARD(i)) > MAJORITY)
 #elif defined(LOG_ALONE)
 #define HAS_HEARD(i) ALL_OF(i, NAMED(HIGHEST(i)))
 #elif defined(SOME_LISTED)
-#define HAS_HEARD(i) (ALL_OF(i, NAMED(HIGHEST(i))) && (!(committed & finals) || MOST(HEARD(i), NEW)))
+#define HAS_HEARD(i) (ALL_OF(i, NAMED(HIGHEST(i))) && (!(committed & finals) || MOST_NEW(HEARD(i))))
 #else
-#define HAS_HEARD(i) (ALL_OF(i, NAMED(HIGHEST(i))) && (!MAY_BE_OUTGROWN(i) || ALL_OF(i, NEW)))
+#define HAS_HEARD(i) (ALL_OF(i, NAMED(HIGHEST(i))) && (!MAY_BE_OUTGROWN(i) || ALL_OF(i, NEW_SET)))
+#endif
+
+/* A change that the highest log has begun may have ended, or may never have reached the others. */
+#ifdef ANY_EMPTY
+#define LOST(i) (WHO(lost & BIT(v[i].start - 1)) | v[i].damaged << i)
+#ifdef TRUSTS_JOINT
+#define BY_OLD(log) !((log) & JOINT)
+#else
+#define BY_OLD(log) !((log) & finals)
+#endif
+#define LOST_MOST(i) (BY_OLD(HIGHEST(i)) && MOST_OLD(LOST(i)) || HIGHEST(i) & JOINT && MOST_NEW(LOST(i)))
+#else
+#define LOST_MOST(i) false
 #endif
 
 /* A starting voter keeps the promise on which its partner may rely. */
@@ -452,7 +497,13 @@ inline inherit(i, j) {
 #endif
 }
 
-#define VOUCHES(j) (v[j].trusts && !v[j].dueLog && !v[j].dueTerm && !(v[j].log & JOINT))
+/* An exclusion lasts through the change that replaces the absent voter, and through no other. */
+#ifdef SWAP
+#define ENDS_EXCLUSION finals
+#else
+#define ENDS_EXCLUSION JOINT
+#endif
+#define VOUCHES(j) (v[j].trusts && !v[j].dueLog && !v[j].dueTerm && !(v[j].log & ENDS_EXCLUSION))
 
 /* Voter j tells voter i its term and position. */
 inline answer(i, j) {
@@ -465,6 +516,9 @@ inline answer(i, j) {
     b = v[i].start;
     printf("%d answers %d\n", j, i);
     v[j].heard = v[j].heard | BIT(b - 1);
+#ifdef ANY_EMPTY
+    v[j].lost = v[j].lost | v[j].damaged << (b - 1);
+#endif
 #ifdef EXCLUSION
     inherit(i, j);
     if :: i < ABSENT && VOUCHES(j) -> v[ABSENT].heard = v[ABSENT].heard | BIT(b - 1) :: else fi;
@@ -481,7 +535,7 @@ inline answer(i, j) {
 /* The answers may be weighed long after they were given. */
 inline judge(i) {
   d_step {
-    v[i].start && HAS_HEARD(i) ->
+    v[i].start && HAS_HEARD(i) && !LOST_MOST(i) ->
     b = v[i].start;
     if
     :: v[i].silent -> admit(i, start[b].term, start[b].log)
@@ -554,7 +608,7 @@ inline noteExclusion() {
 
 /* ---- Writing a voter off ---- */
 
-#ifdef WRITES_OFF_FREELY
+#if defined(WRITES_OFF_FREELY) || defined(ANY_EMPTY)
 #define MAY_WRITE_OFF(j) v[j].silent
 #elif defined(WRITES_OFF_RUNNING)
 #define MAY_WRITE_OFF(j) (v[j].damaged || SUM(damaged) < MINORITY(VOTERS))
@@ -569,6 +623,9 @@ inline writeOff(i, j) {
     printf("%d writes %d off\n", i, j);
 #ifndef WRITES_OFF_FREELY
     v[j].damaged = 1;
+#endif
+#ifdef ANY_EMPTY
+    v[j].lost = v[j].lost | BIT(v[i].start - 1);
 #endif
     v[j].heard = v[j].heard | BIT(v[i].start - 1)
   }
@@ -656,7 +713,7 @@ inline commit() {
   for (b : 0 .. ENTRIES - 1) {
     set = WHO(acks & BIT(b));
     best = PREFIX(b);
-    if :: JOINT && MOST(set, STAYING(best)) -> released = released | best :: else fi;
+    if :: JOINT && MOST_STAYING(set, best) -> released = released | best :: else fi;
     if :: QUORUM(set, best) -> committed = committed | BIT(b) :: else fi
   };
   for (b : 0 .. VOTERS - 1) { v[b].acks = v[b].acks & ~committed }
@@ -713,7 +770,8 @@ inline checkSomeoneCanWin() {
   COUNT(v[a].log == best && MAY_STAND(a));
   assert(n > 0); /* the highest log can stand */
   for (down : 0 .. VOTERS - 1) {
-    electable = SUM(start) != 0 || !QUORUM(FIRST(VOTERS) & ~BIT(down), JOINT);
+    set = FIRST(VOTERS) & ~BIT(down);
+    electable = SUM(start) != 0 || !QUORUM(set, JOINT);
     for (b : 0 .. VOTERS - 1) {
       set = 0;
       for (a : 0 .. VOTERS - 1) {
@@ -736,10 +794,13 @@ inline copy(into, from) {
   into.excludes = from.excludes; into.blocks = from.blocks; into.trusts = from.trusts;
   into.dueLog = from.dueLog; into.dueTerm = from.dueTerm; into.asked = from.asked;
 #endif
+#ifdef ANY_EMPTY
+  into.lost = from.lost;
+#endif
   into.loading = from.loading
 }
 
-#ifdef EXCLUSION
+#if defined(EXCLUSION) || defined(SWAP)
 #define KEEPS_PLACE(b) (b == FEWER || b == ABSENT)
 #else
 #define KEEPS_PLACE(b) (b == FEWER)
@@ -793,7 +854,7 @@ inline sortVoters() {
 #define EXCLUSION_STEPS(i) :: exclude(i) :: trust(i) :: endExclusion(i) :: unblock(i)
 
 active proctype cluster() {
-#if OLD != NEW
+#if JOINT
   /* A voter that stays leads term 1, and has logged the joint entry. */
   d_step {
     for (a : 0 .. VOTERS - 1) { v[a].term = 1; v[a].voted = 1 };
@@ -831,7 +892,7 @@ end:
          checkNothingIsLost();
 #ifndef SAFETY_ONLY
          checkSomeoneCanLead();
-#if OLD != NEW
+#if JOINT
          checkSomeoneCanWin();
 #endif
 #endif

@@ -11,11 +11,8 @@ import dev.abreast.replication.feed.ClientLoad;
 import dev.abreast.replication.feed.FeedHost;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.DataFolder;
-import dev.abreast.replication.storage.FormerVoterMark;
 import dev.abreast.replication.storage.Strikes;
-import dev.abreast.replication.storage.VoterAddress;
 import dev.abreast.replication.voter.GuardViews;
-import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,14 +36,10 @@ final class GraphHost implements FeedHost {
   private final AtomicInteger unannounced = new AtomicInteger();
   private final MemoryKeeper memory = new MemoryKeeper();
   private final DataFolder folder;
-  private final boolean hasVotersFolder;
-  private final @Nullable Address addressAsVoter;
   private final Worker folderWriter = new Worker("folder");
   private final CompletableFuture<Divergence> diverged = new CompletableFuture<>();
   private final CompletableFuture<List<Address>> listedAsVoter = new CompletableFuture<>();
-  private final CompletableFuture<List<Address>> awaitedAsVoter = new CompletableFuture<>();
   private long requestedEpoch;
-  private boolean isListedAsReplica;
   private final Graph standIn;
   private volatile Graph graph;
 
@@ -56,8 +49,6 @@ final class GraphHost implements FeedHost {
   /** Starts with an empty graph, which stands in until the real one has loaded. */
   GraphHost(Graph empty, DataFolder folder, Replication.Listener listener, Executor feedThread) {
     this.folder = folder;
-    hasVotersFolder = new FormerVoterMark(folder).mayStillVote();
-    addressAsVoter = new VoterAddress(folder).read();
     this.listener = listener;
     this.feedThread = feedThread;
     standIn = empty;
@@ -173,73 +164,17 @@ final class GraphHost implements FeedHost {
 
   @Override
   public void onListedAsVoter(List<Address> voters) {
-    becomeVoter(listedAsVoter, voters);
-  }
-
-  @Override
-  public void onAwaitedAsVoter(List<Address> voters) {
-    // Otherwise a few voters on old disks could make a majority with those that have left.
-    if (!isListedAsReplica) {
-      folderWriter.execute(() -> {
-        if (new FormerVoterMark(folder).mayStillVote()) {
-          becomeVoter(awaitedAsVoter, voters);
-        }
-      });
-    }
-  }
-
-  @Override
-  public void onListedAsReplica() {
-    if (!isListedAsReplica) {
-      isListedAsReplica = true;
-      folderWriter.execute(() -> {
-        try {
-          new FormerVoterMark(folder).set();
-        } catch (IOException e) {
-          LOG.warn("Cannot note that this node is no longer a voter: {}", e.getMessage());
-        }
-      });
-    }
-  }
-
-  @Override
-  public boolean hasVotersFolder() {
-    return hasVotersFolder;
-  }
-
-  @Override
-  public @Nullable Address addressAsVoter() {
-    return addressAsVoter;
-  }
-
-  void onServingAsVoter(Address self) {
-    folderWriter.execute(() -> {
-      new FormerVoterMark(folder).clear();
-      try {
-        new VoterAddress(folder).write(self);
-      } catch (IOException e) {
-        LOG.warn("Cannot note this voter's address: {}", e.getMessage());
-      }
-    });
-  }
-
-  /** Completes with the cluster's voters if this replica turns out to be one of them. */
-  CompletableFuture<List<Address>> listedAsVoter() {
-    return listedAsVoter;
-  }
-
-  /** The same, if a voter that has no leader says so, and this replica's folder allows it. */
-  CompletableFuture<List<Address>> awaitedAsVoter() {
-    return awaitedAsVoter;
-  }
-
-  private static void becomeVoter(CompletableFuture<List<Address>> cause, List<Address> voters) {
-    if (cause.complete(voters)) {
+    if (listedAsVoter.complete(voters)) {
       LOG.warn(
           "--voters lacks this node, but the cluster counts on its vote, so it starts again as a"
               + " voter. Correct --voters to {}",
           voters.stream().map(Address::toString).collect(joining(",")));
     }
+  }
+
+  /** Completes with the cluster's voters if this replica turns out to be one of them. */
+  CompletableFuture<List<Address>> listedAsVoter() {
+    return listedAsVoter;
   }
 
   /** Finishes writing to the folder. */

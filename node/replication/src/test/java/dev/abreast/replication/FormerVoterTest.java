@@ -3,6 +3,7 @@ package dev.abreast.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.abreast.graph.GraphOptions;
 import dev.abreast.model.Committed;
 import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.raft.Ports;
@@ -60,7 +61,10 @@ class FormerVoterTest extends NodesTestBase {
     Address hidden = voters.getLast();
     stop(hidden);
 
-    List<Address> corrected = start(hidden, voters.subList(0, 2)).mustRestart().get();
+    Replication replica = start(hidden, voters.subList(0, 2));
+    List<Address> corrected = replica.mustRestart().get();
+    // With a graph, it could copy another or save its own, in the place of its log.
+    assertThat(replica.hasGraph()).isFalse();
     stop(hidden);
     start(hidden, corrected);
 
@@ -84,6 +88,70 @@ class FormerVoterTest extends NodesTestBase {
     List<Address> corrected = start(hidden, stale).mustRestart().get();
 
     assertThat(corrected).containsExactlyInAnyOrderElementsOf(voters);
+  }
+
+  @Test
+  void votersWhoseListsAllLackThemGetTheirVotesBackFromTheirOwnLogs() throws Exception {
+    List<Address> stale = List.of(Ports.free(), Ports.free(), Ports.free());
+    startVoters(3);
+    awaitReady();
+    for (Address voter : voters) {
+      stop(voter);
+      ReplicationConfig promoted = config(voter, voters, stale, GraphOptions.DEFAULT);
+      nodes.put(voter, Replication.start(promoted, new Deaf()));
+      awaitReady();
+    }
+    voters.forEach(this::stop);
+
+    List<Address> corrected = start(voters.getFirst(), stale).mustRestart().get();
+
+    assertThat(corrected).containsExactlyInAnyOrderElementsOf(voters);
+  }
+
+  @Test
+  void aVoterThatWasToldToBeAReplicaDoesNotVoteOnItsOwnWord() throws Exception {
+    startVoters(3);
+    awaitReady();
+    voters.forEach(this::stop);
+    String other = voters.getLast().toString();
+
+    Replication replica = start(voters.getFirst(), List.of(Ports.free()));
+    // Only its own log names that voter.
+    await(() -> replica.mustRestart().isDone() || replica.waitingFor().contains(other));
+
+    assertThat(replica.mustRestart()).isNotDone();
+  }
+
+  /** For all that it knows, it was removed, and the two others are on old disks among five. */
+  @Test
+  void aListOfMoreVotersThanTheLogsNameKeepsANodeFromVoting() throws Exception {
+    startVoters(3);
+    awaitReady();
+    voters.forEach(this::stop);
+    Replication old = start(voters.getFirst());
+    await(() -> String.valueOf(old.waitingFor()).contains(voters.getLast().toString()));
+    List<Address> five =
+        List.of(voters.get(0), voters.get(1), Ports.free(), Ports.free(), Ports.free());
+
+    Replication replica = start(voters.getLast(), five);
+    await(() -> replica.mustRestart().isDone() || replica.waitingFor().contains("" + five.get(4)));
+
+    assertThat(replica.mustRestart()).isNotDone();
+  }
+
+  @Test
+  void aNewcomerThatWasNeverAddedIsReadyAsAReplicaThoughAVoterIsDown() throws Exception {
+    startVoters(3);
+    awaitReady();
+    stop(voters.getLast());
+    Address newcomer = Ports.free();
+    start(newcomer, List.of(voters.get(0), voters.get(1), newcomer)).foundRemoved().get();
+    stop(newcomer);
+
+    Replication replica = start(newcomer);
+    await(() -> replica.ready() || String.valueOf(replica.waitingFor()).contains("--advertise"));
+
+    assertThat(replica.waitingFor()).isNull();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.abreast.cli;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.model.AbreastException;
@@ -24,6 +25,7 @@ import tools.jackson.databind.JsonNode;
     description = {
       "Adds or removes a voter while the cluster runs, or writes voters off while it waits for them.",
       "Start a new voter first, on an empty folder, with itself and the present voters as its --voters.",
+      "Remove a voter that a standby has replaced too, once it is stopped for good or its own --voters lacks it.",
       "A cluster keeps at least two voters, and at most twice the fewest that it has had. For an only voter, see 'abreast grow'.",
       "Write off only voters that are stopped, and give the --url of one that is up. Each counts as a lost disk, so make sure that no other voter is on an old copy of its folder."
     },
@@ -92,10 +94,18 @@ final class VotersCommand implements Callable<Integer> {
       throw new AbreastException(ErrorCode.UNAVAILABLE, "the node knows of no leader; try again");
     }
     List<String> present = status.voters();
-    if (verb.equals("remove") && !present.contains(voter.toString())) {
+    List<String> replaced = requireNonNullElse(status.replacedVoters(), List.of());
+    if (verb.equals("remove")
+        && !present.contains(voter.toString())
+        && !replaced.contains(voter.toString())) {
       throw new IllegalArgumentException(
-          "%s is not a voter, so nothing was removed. Name one exactly as here: %s"
-              .formatted(voter, String.join(",", present)));
+          "%s is not a voter, so nothing was removed. Name one exactly as here: %s%s"
+              .formatted(
+                  voter,
+                  String.join(",", present),
+                  status.role().equals("replica")
+                      ? ". To remove one that a standby has replaced, give the --url of a voter"
+                      : ""));
     }
     // This node passes it on. The leader's own URL may be a balancer's, and lead to another
     // cluster.

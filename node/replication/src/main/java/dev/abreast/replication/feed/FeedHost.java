@@ -5,7 +5,6 @@ import dev.abreast.graph.decide.DiskRoom;
 import dev.abreast.replication.peer.Address;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the feed needs of the node it runs in. No call blocks, and callbacks use the feed's thread.
@@ -60,22 +59,6 @@ public interface FeedHost {
 
   /** This node runs as a replica, but the cluster counts it among these voters. */
   default void onListedAsVoter(List<Address> voters) {}
-
-  /** The same, but on the word of a voter that has no leader, and whose log may be an old one. */
-  default void onAwaitedAsVoter(List<Address> voters) {}
-
-  /** Whether the node started on a voter's folder that no leader has been heard to do without. */
-  default boolean hasVotersFolder() {
-    return false;
-  }
-
-  /** The address that the voter of such a folder had, if that is known. */
-  default @Nullable Address addressAsVoter() {
-    return null;
-  }
-
-  /** The leader does not count this replica among the voters, and misses no voter of its folder. */
-  default void onListedAsReplica() {}
 
   /**
    * Starts to write a checkpoint of the graph as it is now. Nothing is produced until allowed.

@@ -65,18 +65,24 @@ final class AbsenceWatch {
     others.addAll(exclusion.blocked());
     others.remove(self);
     time(others);
-    boolean mayExclude =
-        isWhole
-            && members.outgoing().isEmpty()
-            && FeatureLevel.of(machine.level()).excludesAbsentVoters();
+    boolean mayExclude = isWhole && FeatureLevel.of(machine.level()).excludesAbsentVoters();
     exclusion
         .review(
-            mayExclude ? members.voters() : List.of(),
+            mayExclude ? votersOfExclusion(members) : List.of(),
             others.stream().filter(this::isAbsent).collect(Collectors.toSet()),
             disk.vote().term(),
             disk.position())
         .forEach(this::ask);
     log();
+  }
+
+  private List<Address> votersOfExclusion(Membership members) {
+    if (members.outgoing().isEmpty()) {
+      return members.voters();
+    }
+    return members.isReplacement() && isAbsent(members.leaving().getFirst())
+        ? members.outgoing()
+        : List.of();
   }
 
   private void time(Set<Address> others) {

@@ -244,7 +244,7 @@ final class Admission {
     private boolean lacksOnlyTheAbsent(RestartRules.Verdict verdict) {
       return verdict instanceof Unheard unheard
           && answers.keySet().containsAll(unheard.voters())
-          && RestartRules.answeredFor(config.self(), unheard.logged(), answers) != null;
+          && RestartRules.answeredFor(config.self(), answers) != null;
     }
 
     private void weigh() {

@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.replication.peer.Address;
 import dev.abreast.replication.storage.Capture;
 import dev.abreast.replication.storage.CheckpointSchedule;
 import java.io.IOException;
@@ -197,6 +198,10 @@ final class Applier extends StateMachineAdapter {
     Ticket ticket = (Ticket) entries.done();
     if (ControlEntry.is(entry)) {
       join(ControlEntry.clusterId(entry));
+      Address removed = ControlEntry.removed(entry);
+      if (removed != null) {
+        disk.replaced().onRemoved(removed, position.index());
+      }
     }
     if (ticket != null) {
       // The next entry travels while this one is applied.

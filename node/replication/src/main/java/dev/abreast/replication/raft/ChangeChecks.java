@@ -20,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a leader makes sure of before it changes the voters. Any thread may call it.
@@ -84,8 +85,55 @@ final class ChangeChecks {
                   + " larger cluster, restore a backup into a new one")
               .formatted(limit));
     }
+    List<Address> replaced = disk.replaced().list();
+    if (growsMinority(voters) && !replaced.isEmpty()) {
+      return refuse("the cluster can't grow yet: " + adviceOn(replaced));
+    }
+    return welcome(newcomer, voters, vet, () -> awaitAllIfMinorityGrows(voters));
+  }
+
+  /** Why no standby may replace another of these voters, or null. */
+  @Nullable String obstacleToReplacing(List<Address> voters) {
+    List<Address> replaced = disk.replaced().list();
+    return replaced.isEmpty() || replaced.size() < (voters.size() - 1) / 2
+        ? null
+        : adviceOn(replaced);
+  }
+
+  /** As {@link #beforeAdding}, for a standby that takes the place of one of an odd number. */
+  CompletableFuture<Void> beforeReplacing(
+      Address absent, Address standby, List<Address> voters, Consumer<Capabilities> vet) {
+    String obstacle = obstacleToReplacing(voters);
+    if (obstacle != null) {
+      return refuse(obstacle);
+    }
+    // A voter that has missed the earlier replacement could lead with those that were replaced.
+    List<Address> awaited =
+        disk.replaced().list().isEmpty()
+            ? List.of()
+            : voters.stream().filter(voter -> !voter.equals(absent)).toList();
+    return welcome(
+        standby,
+        voters,
+        vet,
+        () ->
+            awaitAll(awaited, "a second voter is replaced only once %s has caught up"::formatted));
+  }
+
+  /** What the operator must do about voters that standbys have replaced. */
+  static String adviceOn(List<Address> replaced) {
+    return ("a standby has replaced %s, which may still start as a voter. Stop it for good or take"
+            + " it out of its own --voters, and then run `abreast voters remove %s`")
+        .formatted(Peers.list(replaced), replaced.getFirst());
+  }
+
+  private CompletableFuture<Void> welcome(
+      Address newcomer,
+      List<Address> voters,
+      Consumer<Capabilities> vet,
+      Supplier<CompletableFuture<?>> othersCaughtUp) {
     return awaitStatus(newcomer, System.nanoTime() + PATIENCE_NANOS)
-        .thenCompose(status -> awaitAllIfMinorityGrows(voters).thenApply(_ -> status))
+        .thenCompose(status -> othersCaughtUp.get().thenApply(_ -> status))
         .thenComposeAsync(
             status -> {
               vet.accept(status.capabilities());
@@ -148,9 +196,18 @@ final class ChangeChecks {
    * those could be all the voters of an earlier time. Of two, the change itself needs both.
    */
   private CompletableFuture<?> awaitAllIfMinorityGrows(List<Address> voters) {
-    if (voters.size() % 2 == 1 || voters.size() == 2) {
-      return CompletableFuture.completedFuture(null);
-    }
+    return awaitAll(
+        growsMinority(voters) ? voters : List.of(),
+        behind ->
+            "%d voters grow to %d only while all are up: wait until %s has caught up, or remove it first"
+                .formatted(voters.size(), voters.size() + 1, behind));
+  }
+
+  private static boolean growsMinority(List<Address> voters) {
+    return voters.size() % 2 == 0 && voters.size() > 2;
+  }
+
+  private CompletableFuture<?> awaitAll(List<Address> voters, UnaryOperator<String> refusal) {
     return awaitCaughtUp(
         new CatchUp(
             voters,
@@ -158,9 +215,7 @@ final class ChangeChecks {
             voters.size(),
             logEnd.get(),
             System.nanoTime() + PATIENCE_NANOS,
-            behind ->
-                "%d voters grow to %d only while all are up: wait until %s has caught up, or remove it first"
-                    .formatted(voters.size(), voters.size() + 1, behind)));
+            refusal));
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.abreast.replication.raft;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcContext;
@@ -242,10 +243,9 @@ final class Exchange implements RpcPlugin.Outbox {
       return;
     }
     timeout.note(append);
-    for (int i = 0; i < append.getEntriesCount(); i++) {
-      if (append.getEntries(i).getOldPeersCount() > 0) {
-        // Among other voters, the partner may commit without this one.
-        exclusion.end();
+    for (EntryMeta entry : append.getEntriesList()) {
+      if (entry.getOldPeersCount() > 0) {
+        exclusion.onChange(Membership.of(entry));
       }
     }
     if (append.getEntriesCount() > 0) {

@@ -101,7 +101,8 @@ final class Exclusion {
   /**
    * Takes stock, and returns what to ask.
    *
-   * @param voters none, unless this voter has caught up and no change of them is under way
+   * @param voters none, unless this voter has caught up, and no change of them is under way but the
+   *     replacement of an absent one
    * @param nowSilent the nodes that have long given no answer
    */
   synchronized List<Question> review(
@@ -163,6 +164,18 @@ final class Exclusion {
         gone.contains(made.partner())
             ? new Promise(made.partner(), made.partnerNonce(), true)
             : made);
+  }
+
+  /**
+   * The voters have begun to change. Among other voters, the partner may commit without this one.
+   * But until the absent voter has been replaced, every quorum still needs both.
+   */
+  synchronized void onChange(Membership members) {
+    if (missed == null
+        || !members.isReplacement()
+        || !members.leaving().contains(missed.absent())) {
+      end();
+    }
   }
 
   /** Stops vouching. The promise to the partner still binds. */

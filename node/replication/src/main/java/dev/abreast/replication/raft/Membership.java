@@ -1,6 +1,7 @@
 package dev.abreast.replication.raft;
 
 import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import dev.abreast.replication.peer.Address;
 import java.util.List;
@@ -15,6 +16,11 @@ record Membership(List<Address> voters, List<Address> outgoing) {
   static Membership of(LogEntry configuration) {
     return new Membership(
         Peers.addresses(configuration.getPeers()), Peers.addresses(configuration.getOldPeers()));
+  }
+
+  static Membership of(EntryMeta configuration) {
+    return new Membership(
+        Peers.parse(configuration.getPeersList()), Peers.parse(configuration.getOldPeersList()));
   }
 
   static Membership of(SnapshotMeta checkpoint) {
@@ -35,6 +41,11 @@ record Membership(List<Address> voters, List<Address> outgoing) {
   /** Those whom the change that is under way adds. */
   List<Address> joining() {
     return voters.stream().filter(voter -> !staying().contains(voter)).toList();
+  }
+
+  /** Whether the change that is under way puts a standby in a voter's place. */
+  boolean isReplacement() {
+    return leaving().size() == 1 && joining().size() == 1;
   }
 
   List<Address> everyone() {

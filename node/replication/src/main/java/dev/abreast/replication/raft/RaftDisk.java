@@ -32,6 +32,7 @@ final class RaftDisk implements Closeable {
   private final VoteFile vote;
   private final AppliedMark appliedMark;
   private final Witness witness;
+  private final ReplacedVoters replaced = new ReplacedVoters(this);
   private final @Nullable String damage;
   private long firstDamagedCheckpoint;
   private boolean hasReplicasCheckpoint;
@@ -136,6 +137,10 @@ final class RaftDisk implements Closeable {
 
   Witness witness() {
     return witness;
+  }
+
+  ReplacedVoters replaced() {
+    return replaced;
   }
 
   VoteFile vote() {

@@ -2,6 +2,7 @@ package dev.abreast.replication.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.abreast.model.AbreastException;
 import dev.abreast.replication.peer.Address;
@@ -18,9 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts a {@link Standby} in the place of a voter that has long been silent, on the leader. It makes
- * the two changes that an operator would, with the same checks. It adds first, so that the cluster
- * is never smaller than before, and its {@link GrowthLimit} stays. Any thread may call it.
+ * Puts a {@link Standby} in the place of a voter that has long been silent, on the leader. That is
+ * one entry of the log, which any later leader completes if it has it. An attempt that ends earlier
+ * leaves the voters as they were. Any thread may call it.
  */
 final class Replacement {
   private static final Logger LOG = LoggerFactory.getLogger(Replacement.class);
@@ -31,15 +32,23 @@ final class Replacement {
   /** Each attempt costs the standby its consoles and a copy of the graph. */
   private static final long REST_NANOS = MINUTES.toNanos(10);
 
+  /** A try that fails after this long has been cut off in its copy, and gets the patience anew. */
+  private static final long COPYING_NANOS = SECONDS.toNanos(10);
+
+  private static final int MOST_COPIES = 3;
+
   private final RaftDisk disk;
   private final StateMachine machine;
   private final Executor workers;
   private final RunningRaft raft;
   private final AbsenceWatch absences;
-  private boolean isUnderWay;
+  private final VoterChanges changes;
+  private @Nullable Address chosen;
   private long restUntilNanos = System.nanoTime();
 
-  Replacement(RunningRaft.Parts parts, RunningRaft raft, AbsenceWatch absences) {
+  Replacement(
+      RunningRaft.Parts parts, RunningRaft raft, VoterChanges changes, AbsenceWatch absences) {
+    this.changes = changes;
     disk = parts.disk();
     machine = parts.machine();
     workers = parts.workers();
@@ -51,14 +60,26 @@ final class Replacement {
   synchronized Object consider(Address standby, RaftMessages.Volunteer offer) {
     long term = raft.leadingTerm();
     List<Address> voters = raft.voters();
+    if (term == 0 || voters.contains(standby)) {
+      return RaftMessages.Done.DONE;
+    }
+    if (chosen != null) {
+      // The chosen one offers again if it has been restarted, and so become a replica.
+      return standby.equals(chosen) ? new RaftMessages.Promotion(voters) : RaftMessages.Done.DONE;
+    }
+    if (disk.replaced().list().contains(standby)) {
+      // Only a node whose --voters lacks it makes offers.
+      var _ = raft.removeReplaced(standby);
+      return RaftMessages.Done.DONE;
+    }
+    String lasting = changes.obstacleToReplacing(voters);
+    if (lasting != null) {
+      return new RaftMessages.Declined("This standby can replace no voter yet: " + lasting);
+    }
     Address absent =
         voters.stream().max(Comparator.comparingLong(absences::silenceNanos)).orElseThrow();
     long waitNanos = MILLISECONDS.toNanos(offer.afterMillis());
-    if (term == 0
-        || isUnderWay
-        || System.nanoTime() - restUntilNanos < 0
-        || voters.contains(standby)
-        || absences.silenceNanos(absent) < waitNanos) {
+    if (System.nanoTime() - restUntilNanos < 0 || absences.silenceNanos(absent) < waitNanos) {
       return RaftMessages.Done.DONE;
     }
     String obstacle = obstacle(standby, offer, voters);
@@ -66,19 +87,17 @@ final class Replacement {
       return new RaftMessages.Declined(
           "%s is absent, but this standby can't replace it: %s".formatted(absent, obstacle));
     }
-    isUnderWay = true;
+    chosen = standby;
     LOG.warn(
         "{} has not answered for {} ms, so {} replaces it.", absent, offer.afterMillis(), standby);
-    BooleanSupplier leads = () -> raft.leadingTerm() == term;
-    BooleanSupplier isNeeded =
-        () ->
-            leads.getAsBoolean()
-                && Set.copyOf(raft.voters()).equals(Set.copyOf(voters))
-                && absences.silenceNanos(absent) >= waitNanos;
-    var _ =
-        retry(() -> raft.addVoter(standby, able -> machine.vet(standby, able)), isNeeded)
-            .thenCompose(_ -> retry(() -> raft.removeVoter(absent), leads))
-            .whenComplete((_, problem) -> end(standby, absent, problem));
+    Attempt attempt =
+        new Attempt(
+            () -> changes.replace(absent, standby, voters, able -> machine.vet(standby, able)),
+            () ->
+                raft.leadingTerm() == term
+                    && Set.copyOf(raft.voters()).equals(Set.copyOf(voters))
+                    && absences.silenceNanos(absent) >= waitNanos);
+    var _ = attempt.run().whenComplete((_, problem) -> end(standby, absent, term, problem));
     return new RaftMessages.Promotion(voters);
   }
 
@@ -86,9 +105,6 @@ final class Replacement {
       Address standby, RaftMessages.Volunteer offer, List<Address> voters) {
     if (voters.size() % 2 == 0) {
       return "an even number of voters takes no other while one is down. Remove that one";
-    }
-    if (voters.size() >= GrowthLimit.at(disk, Long.MAX_VALUE)) {
-      return "the cluster may not have more voters. Remove that one, and then add another";
     }
     try {
       machine.vet(standby, offer.capabilities());
@@ -98,36 +114,58 @@ final class Replacement {
     }
   }
 
-  private CompletableFuture<Void> retry(
-      Supplier<CompletableFuture<Void>> change, BooleanSupplier isNeeded) {
-    long deadlineNanos = System.nanoTime() + PATIENCE_NANOS;
-    return attempt(change, () -> isNeeded.getAsBoolean() && System.nanoTime() - deadlineNanos < 0);
-  }
-
-  private CompletableFuture<Void> attempt(
-      Supplier<CompletableFuture<Void>> change, BooleanSupplier goesOn) {
-    return ChangeChecks.pause()
-        .thenComposeAsync(_ -> change.get(), workers)
-        .exceptionallyCompose(problem ->
-            goesOn.getAsBoolean()
-                ? attempt(change, goesOn)
-                : CompletableFuture.failedFuture(problem));
-  }
-
-  private synchronized void end(Address standby, Address absent, @Nullable Throwable problem) {
-    isUnderWay = false;
+  private synchronized void end(
+      Address standby, Address absent, long term, @Nullable Throwable problem) {
+    chosen = null;
     String voters = String.join(",", Peers.texts(raft.voters()));
     if (problem == null) {
       LOG.warn(
-          "{} has replaced {}, whose folder must be emptied. Start nodes from now on with --voters {}",
+          "{} has replaced {}. Start nodes from now on with --voters {}. Once {} is stopped for good"
+              + " or has that list, run `abreast voters remove {}`.",
           standby,
           absent,
-          voters);
+          voters,
+          absent,
+          absent);
       return;
     }
-    restUntilNanos = System.nanoTime() + REST_NANOS;
+    // A lost election says nothing against the standby.
+    if (raft.leadingTerm() == term) {
+      restUntilNanos = System.nanoTime() + REST_NANOS;
+    }
     Throwable cause = problem instanceof CompletionException ? problem.getCause() : problem;
     LOG.warn(
         "{} has not replaced {}, and the voters are {}: {}", standby, absent, voters, "" + cause);
+  }
+
+  /**
+   * Tries a change again and again, one try at a time, while it is needed and there is patience.
+   */
+  private final class Attempt {
+    private final Supplier<CompletableFuture<Void>> change;
+    private final BooleanSupplier isNeeded;
+    private long deadlineNanos = System.nanoTime() + PATIENCE_NANOS;
+    private int copies;
+
+    Attempt(Supplier<CompletableFuture<Void>> change, BooleanSupplier isNeeded) {
+      this.change = change;
+      this.isNeeded = isNeeded;
+    }
+
+    CompletableFuture<Void> run() {
+      long startNanos = System.nanoTime();
+      return ChangeChecks.pause()
+          .thenComposeAsync(_ -> change.get(), workers)
+          .exceptionallyCompose(
+              problem -> goesOn(startNanos) ? run() : CompletableFuture.failedFuture(problem));
+    }
+
+    private boolean goesOn(long startNanos) {
+      long now = System.nanoTime();
+      if (now - startNanos > COPYING_NANOS && ++copies < MOST_COPIES) {
+        deadlineNanos = now + PATIENCE_NANOS;
+      }
+      return isNeeded.getAsBoolean() && now - deadlineNanos < 0;
+    }
   }
 }

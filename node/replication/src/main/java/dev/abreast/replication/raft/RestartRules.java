@@ -55,13 +55,7 @@ final class RestartRules {
       Map<Address, VoterStatus> first,
       Map<Address, VoterStatus> second,
       WriteOff writeOff) {
-    // The longest log knows the newest membership. On a tie, the voter's own word counts.
-    VoterStatus highest = Objects.requireNonNull(second.get(self));
-    for (VoterStatus other : second.values()) {
-      if (highest.position().isBelow(other.position())) {
-        highest = other;
-      }
-    }
+    VoterStatus highest = highest(self, second);
     List<Address> voters = highest.voters();
     if (second.values().stream().anyMatch(highest::isOutgrownBy)) {
       return outgrown(highest);
@@ -75,7 +69,7 @@ final class RestartRules {
     List<Address> gone = writeOff.goneIn(second);
     needed.removeAll(gone);
     if (second.values().stream().anyMatch(VoterStatus::showsHistory)) {
-      needed.remove(answeredFor(self, voters, second));
+      needed.remove(answeredFor(self, second));
     }
     List<Address> unheard = new ArrayList<>();
     long term = highest.term();
@@ -121,21 +115,38 @@ final class RestartRules {
             term, highest.position(), voters, clusters.isEmpty() ? "" : clusters.getFirst());
   }
 
+  /** The longest log knows the newest membership. On a tie, the voter's own word counts. */
+  private static VoterStatus highest(Address self, Map<Address, VoterStatus> heard) {
+    VoterStatus own = Objects.requireNonNull(heard.get(self));
+    VoterStatus highest = VoterStatus.highestOf(heard.values());
+    return own.position().isBelow(highest.position()) ? highest : own;
+  }
+
   /** The absent voter that need not answer, since this one's partner in its exclusion has. */
-  static @Nullable Address answeredFor(
-      Address self, List<Address> voters, Map<Address, VoterStatus> heard) {
-    for (Address partner : voters) {
+  static @Nullable Address answeredFor(Address self, Map<Address, VoterStatus> heard) {
+    VoterStatus highest = highest(self, heard);
+    for (Address partner : highest.voters()) {
       VoterStatus status = heard.get(partner);
       Address absent = status == null || partner.equals(self) ? null : status.answersFor();
       if (status != null
           && absent != null
           && !absent.equals(self)
-          && voters.contains(self)
-          && Set.copyOf(status.voters()).equals(Set.copyOf(voters))) {
+          && status.votersBefore().contains(self)
+          && (mayName(status, absent, highest.voters())
+              || mayName(highest, absent, status.voters()))) {
         return absent;
       }
     }
     return null;
+  }
+
+  /** Whether a log names these voters, or does at some step of replacing the absent one. */
+  private static boolean mayName(VoterStatus log, Address absent, List<Address> voters) {
+    List<List<Address>> steps =
+        log.isReplacing(absent)
+            ? List.of(log.votersBefore(), log.voters(), log.votersAfter())
+            : List.of(log.voters());
+    return steps.stream().map(Set::copyOf).anyMatch(Set.copyOf(voters)::equals);
   }
 
   private static boolean isDamaged(@Nullable VoterStatus status) {
@@ -159,7 +170,7 @@ final class RestartRules {
    * the configured voters may be on old disks, and a voter that was removed may have been emptied.
    * Otherwise the log is trusted, so that a list that still names a dead voter stops nothing.
    */
-  private static boolean mayBeOutgrown(
+  static boolean mayBeOutgrown(
       VoterStatus highest, List<Address> configured, Map<Address, VoterStatus> heard) {
     long emptied =
         highest.voters().stream()
@@ -170,12 +181,13 @@ final class RestartRules {
     return highest.quorum() - emptied <= Math.max(1, (configured.size() - 1) / 2);
   }
 
-  /** A removal that the longest log has begun may have ended, and left the rest to decide alone. */
+  /**
+   * A change that the longest log has begun may have ended, or may have reached no other log. So
+   * the voters from before it may have decided alone, and so may those from after it.
+   */
   private static @Nullable Stuck lostMajority(VoterStatus highest, Predicate<Address> isLost) {
-    Stuck stuck = lostMajority(highest.voters(), isLost);
-    List<Address> remaining =
-        highest.voters().stream().filter(voter -> !highest.leaving().contains(voter)).toList();
-    return stuck != null ? stuck : lostMajority(remaining, isLost);
+    Stuck stuck = lostMajority(highest.votersBefore(), isLost);
+    return stuck != null ? stuck : lostMajority(highest.votersAfter(), isLost);
   }
 
   private static @Nullable Stuck lostMajority(List<Address> voters, Predicate<Address> isLost) {

@@ -72,7 +72,7 @@ final class Snapshots implements SnapshotStorage {
 
   /** Writes a checkpoint, at the schedule's pace. */
   void write(SnapshotMeta cut, Capture state, CheckpointSchedule schedule) throws IOException {
-    SnapshotMeta label = GrowthLimit.addTo(cut, disk);
+    SnapshotMeta label = disk.replaced().addTo(GrowthLimit.addTo(cut, disk));
     String clusterId = Objects.requireNonNull(disk.folder().clusterId());
     boolean repairs = damaged;
     disk.folder().kept().makeRoom(state.wholeBytes());

@@ -3,9 +3,7 @@ package dev.abreast.replication.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import dev.abreast.replication.peer.Address;
-import dev.abreast.replication.storage.Checkpoint;
 import dev.abreast.replication.storage.Disk;
 import dev.abreast.replication.storage.UnreadableFileException;
 import java.io.IOException;
@@ -54,7 +52,9 @@ final class UnreadableFiles {
     if (find().isEmpty()) {
       return;
     }
-    addLoggedVoters();
+    // The list that this voter was started with may be outdated.
+    LoggedMembership.readAll(config.folder())
+        .forEach(logged -> addOthers(logged.members().everyone()));
     long startNanos = System.nanoTime();
     do {
       Map<Path, UnreadableFileException> found = find();
@@ -116,25 +116,6 @@ final class UnreadableFiles {
     Map<Address, VoterStatus> heard = RollCall.take(transport, others, RaftMessages.Ask.GLANCE);
     heard.values().forEach(said -> addOthers(said.voters()));
     return heard;
-  }
-
-  /** The list that this voter was started with may be outdated. */
-  private void addLoggedVoters() {
-    try (Checkpoint newest = config.folder().checkpoints().latest()) {
-      SnapshotMeta label = newest == null ? null : RaftDisk.labelOf(newest);
-      if (label != null) {
-        addOthers(Membership.of(label).everyone());
-      }
-      for (Path file : Disk.list(RaftDisk.filesOf(config.folder()), Segment.NAMES)) {
-        try (Segment segment = Segment.open(file, Segment.NONE_COVERED)) {
-          segment
-              .configurationsFound()
-              .forEach(entry -> addOthers(Membership.of(entry).everyone()));
-        }
-      }
-    } catch (IOException e) {
-      LOG.warn("Cannot read who votes: {}", e.getMessage());
-    }
   }
 
   private void addOthers(List<Address> voters) {

@@ -2,7 +2,9 @@ package dev.abreast.replication.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -13,17 +15,21 @@ import dev.abreast.replication.peer.Address;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Adds and removes voters, on the leader. It changes one at a time, which JRaft's read index needs:
- * that asks only the new voters. Any thread may call it.
+ * Adds, removes and replaces voters, on the leader. JRaft's read index asks only the new voters.
+ * That is enough while one joins or leaves, but not while one is {@linkplain #replacementSteps
+ * replaced}. Any thread may call it.
  */
 final class VoterChanges {
   /** A newcomer may lack what the log has gained in this many ticks, so commits wait no longer. */
@@ -45,6 +51,7 @@ final class VoterChanges {
   private final Supplier<List<Address>> listed;
   private final Deque<Long> recentEnds = new ArrayDeque<>();
   private final AtomicInteger adding = new AtomicInteger();
+  private final AtomicLong replacementSteps = new AtomicLong();
   private volatile int margin;
 
   VoterChanges(
@@ -102,6 +109,37 @@ final class VoterChanges {
         .thenCompose(_ -> onceListed(voter, true, settlingDeadline()));
   }
 
+  /** Counts the beginnings and the ends of replacements, and so is odd during one. */
+  long replacementSteps() {
+    return replacementSteps.get();
+  }
+
+  /** As {@link ChangeChecks#obstacleToReplacing}. */
+  @Nullable String obstacleToReplacing(List<Address> voters) {
+    return checks.obstacleToReplacing(voters);
+  }
+
+  /**
+   * Makes both changes in one, so that no quorum needs the standby until the absent voter is out.
+   * Only one may be under way.
+   *
+   * @param voters the present ones
+   */
+  CompletableFuture<Void> replace(
+      Address absent, Address standby, List<Address> voters, Consumer<Capabilities> vet) {
+    List<Address> next = voters.stream().map(each -> each.equals(absent) ? standby : each).toList();
+    Supplier<CompletableFuture<Void>> change =
+        () -> {
+          replacementSteps.incrementAndGet();
+          return letIn(standby, done -> node.changePeers(new Configuration(Peers.ids(next)), done))
+              .whenComplete((_, _) -> replacementSteps.incrementAndGet());
+        };
+    return checks
+        .beforeReplacing(absent, standby, voters, vet)
+        .thenComposeAsync(_ -> ifUnchanged(voters, change), workers)
+        .thenCompose(_ -> onceListed(standby, true, settlingDeadline()));
+  }
+
   CompletableFuture<Void> remove(Address voter) {
     return asLeader(voters -> {
       if (!voters.contains(voter)) {
@@ -139,9 +177,14 @@ final class VoterChanges {
   }
 
   private CompletableFuture<Void> addPeer(Address voter) {
+    return letIn(voter, done -> node.addPeer(Peers.id(voter), done));
+  }
+
+  /** Has JRaft make a change, for which it first brings a newcomer up to date. */
+  private CompletableFuture<Void> letIn(Address voter, Consumer<Closure> change) {
     CompletableFuture<Status> ended = new CompletableFuture<>();
     long term = leadingTerm.getAsLong();
-    node.addPeer(Peers.id(voter), ended::complete);
+    change.accept(ended::complete);
     adding.incrementAndGet();
     return ended
         .whenComplete((_, _) -> adding.decrementAndGet())
@@ -198,7 +241,7 @@ final class VoterChanges {
   private CompletableFuture<Void> ifUnchanged(
       List<Address> checked, Supplier<CompletableFuture<Void>> change) {
     return asLeader(voters ->
-        voters.equals(checked)
+        Set.copyOf(voters).equals(Set.copyOf(checked))
             ? change.get()
             : CompletableFuture.failedFuture(
                 new AbreastException(

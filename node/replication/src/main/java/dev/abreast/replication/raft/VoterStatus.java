@@ -1,6 +1,8 @@
 package dev.abreast.replication.raft;
 
 import dev.abreast.replication.peer.Address;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,11 +52,33 @@ record VoterStatus(
         && other.epoch > epoch;
   }
 
+  /** The one with the longest log, or the first of those. */
+  static VoterStatus highestOf(Collection<VoterStatus> some) {
+    return some.stream().max(Comparator.comparing(VoterStatus::position)).orElseThrow();
+  }
+
+  /** Those who voted before the change that its log has begun, or else the present voters. */
+  List<Address> votersBefore() {
+    return voters.stream().filter(voter -> !joining.contains(voter)).toList();
+  }
+
+  /** Those who vote once that change has ended. */
+  List<Address> votersAfter() {
+    return voters.stream().filter(voter -> !leaving.contains(voter)).toList();
+  }
+
+  /** Whether its log has begun to put a standby in this voter's place. */
+  boolean isReplacing(Address voter) {
+    return leaving.equals(List.of(voter)) && joining.size() == 1;
+  }
+
   /** The absent voter for which this answer stands too, or null. */
   @Nullable Address answersFor() {
-    return absence != null && absence.stage() == Absence.Stage.VOUCHING && voters.size() == 3
-        ? absence.voter()
-        : null;
+    if (absence == null || absence.stage() != Absence.Stage.VOUCHING) {
+      return null;
+    }
+    List<Address> three = isReplacing(absence.voter()) ? votersBefore() : voters;
+    return three.size() == 3 && three.contains(absence.voter()) ? absence.voter() : null;
   }
 
   /** Whether it holds commits, or held some and has lost them. */

@@ -47,8 +47,13 @@ public final class FormerVoterMark {
     }
   }
 
-  /** For a node that serves as a voter again. Merely starting as one shows nothing. */
+  /**
+   * For a node that the voters count on again, or are about to. Merely starting as one shows
+   * nothing.
+   */
   public void clear() throws IOException {
-    Files.deleteIfExists(file);
+    if (Files.deleteIfExists(file)) {
+      Disk.syncFolder(voterFiles);
+    }
   }
 }

@@ -8,7 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
-/** The address at which a folder last served as a voter's. Its log names all voters alike. */
+/** The address at which a folder was last counted as a voter's. Its log names all voters alike. */
 public final class VoterAddress {
   static final String FILE = "address";
 

@@ -52,7 +52,7 @@ class HeldTokensTest {
     return Stream.of(
         RaftMessages.Ask.STATUS,
         RaftMessages.Ask.BARRIER,
-        appendOf(ControlEntry.barrier()),
+        appendOf(ByteBuffer.allocate(1)),
         appendOf(ControlEntry.barrierFor(OWNER)),
         InstallSnapshotRequest.getDefaultInstance());
   }
@@ -61,6 +61,13 @@ class HeldTokensTest {
   void anotherVotersBarrierLeavesIt() {
     tokens.onRequest(OTHER, RaftMessages.Ask.BARRIER);
     tokens.onRequest(OTHER, appendOf(ControlEntry.barrierFor(OTHER)));
+
+    assertThat(tokens.redeem(OWNER, CLAIM, MEMBERS)).isTrue();
+  }
+
+  @Test
+  void aLeadersOwnBarrierLeavesIt() {
+    tokens.onRequest(OTHER, appendOf(ControlEntry.barrier()));
 
     assertThat(tokens.redeem(OWNER, CLAIM, MEMBERS)).isTrue();
   }

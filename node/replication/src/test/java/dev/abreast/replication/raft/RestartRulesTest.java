@@ -57,13 +57,20 @@ class RestartRulesTest {
     "abc, abcd, bc, true",
     "abcde, abcdef, bcd, true",
     "b, ab, b, true",
+    // No other log may have the addition, and then the voters from before it decided alone.
+    "abcd, abc, bc, true",
+    "abcdef, abcde, bcd, true",
+    // A replacement is both.
+    "abd, abc, bc, true",
+    "abd, abc, bd, true",
     // Each of these leaves a voter in every quorum.
     "abc, abcd, bd, false",
     "ab, abc, b, false",
     "abcd, abc, bd, false",
     "ab, a, b, false",
+    "abd, abc, cd, false",
   })
-  void aVoterThatIsLeavingDoesNotMakeUpForALostMajority(
+  void aVoterThatJoinsOrLeavesDoesNotMakeUpForALostMajority(
       String logged, String outgoing, String emptied, boolean isLost) {
     Membership members = new Membership(voters(logged), voters(outgoing));
     Map<Address, VoterStatus> answers = answers(members, emptied);
@@ -75,28 +82,68 @@ class RestartRulesTest {
     assertThat(verdict).isInstanceOf(isLost ? RestartRules.Stuck.class : RestartRules.Admit.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    // Either log may be a step ahead in the replacement of c by d.
+    "abd/abc, abc, a, ''",
+    "abd/abc, abd/abc, a, ''",
+    "abc, abd/abc, b, ''",
+    "abd, abd/abc, a, ''",
+    // Any other change ends the exclusion.
+    "abcd/abc, abc, a, c",
+    "abc, abcd/abc, b, c",
+    "abc, bcd/abc, b, c",
+  })
+  void aPartnerAnswersForTheAbsentVoterWhileThatIsReplaced(
+      String logOfA, String logOfB, String longest, String unheard) {
+    Absence vouching = new Absence(voters("c").getFirst(), Absence.Stage.VOUCHING, 1);
+    Map<Address, VoterStatus> answers =
+        Map.of(
+            voters("a").getFirst(),
+                status(members(logOfA), longest.equals("a") ? 9 : 8, true, null),
+            voters("b").getFirst(),
+                status(members(logOfB), longest.equals("b") ? 9 : 8, true, vouching),
+            voters("d").getFirst(), status(members("abc"), 7, false, null));
+
+    var verdict =
+        RestartRules.judge(
+            voters("a").getFirst(), List.of(voters("abc")), answers, answers, WriteOff.NONE);
+
+    assertThat(verdict).isNotInstanceOf(RestartRules.Stuck.class);
+    assertThat(verdict instanceof RestartRules.Unheard waits ? waits.voters() : List.of())
+        .isEqualTo(voters(unheard));
+  }
+
   private static Map<Address, VoterStatus> answers(Membership members, String emptied) {
     Map<Address, VoterStatus> answers = new HashMap<>();
     for (Address voter : members.everyone()) {
-      answers.put(
-          voter,
-          new VoterStatus(
-              1,
-              2,
-              new LogPosition(2, 9),
-              members.everyone(),
-              "id",
-              !voters(emptied).contains(voter),
-              false,
-              new Capabilities(FeatureLevel.NEWEST.number(), Long.MAX_VALUE, Long.MAX_VALUE),
-              Peers.majorityOf(members.staying()),
-              2,
-              0,
-              members.leaving(),
-              members.joining(),
-              null));
+      answers.put(voter, status(members, 9, !voters(emptied).contains(voter), null));
     }
     return answers;
+  }
+
+  private static VoterStatus status(Membership members, long end, boolean whole, Absence absence) {
+    return new VoterStatus(
+        1,
+        2,
+        new LogPosition(2, end),
+        members.everyone(),
+        "id",
+        whole,
+        false,
+        new Capabilities(FeatureLevel.NEWEST.number(), Long.MAX_VALUE, Long.MAX_VALUE),
+        Peers.majorityOf(members.staying()),
+        2,
+        0,
+        members.leaving(),
+        members.joining(),
+        absence);
+  }
+
+  /** The voters, and after a slash those from before a change that is under way. */
+  private static Membership members(String text) {
+    String[] parts = (text + "/").split("/", -1);
+    return new Membership(voters(parts[0]), voters(parts[1]));
   }
 
   private static List<Address> voters(String letters) {

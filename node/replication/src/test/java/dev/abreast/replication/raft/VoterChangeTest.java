@@ -7,6 +7,8 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import dev.abreast.replication.storage.FormerVoterMark;
+import dev.abreast.replication.storage.VoterAddress;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
@@ -45,6 +47,29 @@ class VoterChangeTest extends PlayedVotersTestBase {
     first.obeys = _ -> true;
     first.requests.forEach(Asked::agree);
     added.join();
+  }
+
+  /** The other two could elect a leader meanwhile, by the voters from before. */
+  @Test
+  void theStandbyAloneConfirmsNoReadUntilItsReplacementHasCommitted() throws Exception {
+    startAsLeader();
+    second.transport.mute();
+    first.obeys = request -> !hasSeenTheChange(first) || isHeartbeat(request);
+    Played standby = newcomer();
+    standby.obeys = _ -> true;
+    var offer = new RaftMessages.Volunteer(2_000, standby.status().capabilities());
+    await(() -> standby.send(standby.transport, offer).join() instanceof RaftMessages.Promotion);
+    await(() -> hasSeenTheChange(first));
+
+    CompletableFuture<Void> read = node.readIndex();
+    long heartbeats = heartbeats(standby);
+    await(() -> heartbeats(standby) > heartbeats + 2);
+
+    assertThat(read.isDone() && !read.isCompletedExceptionally()).isFalse();
+    first.obeys = _ -> true;
+    first.requests.forEach(Asked::agree);
+    await(() -> !node.voters().contains(second.address));
+    assertThat(node.voters()).containsExactlyInAnyOrder(self, first.address, standby.address);
   }
 
   @Test
@@ -96,6 +121,20 @@ class VoterChangeTest extends PlayedVotersTestBase {
     assertThat(answer).isEqualTo(RaftMessages.Done.DONE);
     assertThat(folder.clusterId()).isEqualTo("id");
     assertThat(folder.epoch()).isEqualTo(13);
+  }
+
+  @Test
+  void aFormerVotersFolderIsAVotersAgainBeforeItIsAdded() throws Exception {
+    Files.createDirectory(RaftDisk.filesOf(folder));
+    new FormerVoterMark(folder).set();
+    others.forEach(played -> played.up = false);
+    start();
+    first.awaitRounds(1);
+
+    first.send(first.transport, new RaftMessages.Welcome("id", 2)).join();
+
+    assertThat(new FormerVoterMark(folder).mayStillVote()).isTrue();
+    assertThat(new VoterAddress(folder).read()).isEqualTo(self);
   }
 
   @Test

@@ -153,6 +153,13 @@ public final class Cluster implements AutoCloseable {
     SystemCommand.run(launcher.toString(), "voters", action, voter.address, url, "--timeout=60");
   }
 
+  /** Says that a voter which a standby has replaced will not start as one again. */
+  void removeReplaced(TestedNode replaced) throws IOException, InterruptedException {
+    String url = "--url=" + leader().url;
+    SystemCommand.run(
+        launcher.toString(), "voters", "remove", replaced.address, url, "--timeout=60");
+  }
+
   void writeOff(List<TestedNode> gone, TestedNode via) throws IOException, InterruptedException {
     var command = new ArrayList<>(List.of(launcher.toString(), "voters", "write-off"));
     gone.forEach(voter -> command.add(voter.address));

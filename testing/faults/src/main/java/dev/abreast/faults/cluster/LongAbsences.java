@@ -86,8 +86,9 @@ final class LongAbsences {
   }
 
   /**
-   * A standby replaces a voter, while another voter may crash. The replaced one then comes back as
-   * a voter, with its old list, in time for a power loss. At last it is made a replica.
+   * A standby replaces a voter, while it or another voter may crash. The replaced one then comes
+   * back as a voter, with its old list, in time for a power loss. At last it is removed, and made a
+   * replica.
    */
   void replaceByStandby() throws IOException, InterruptedException {
     TestedNode standby = chance.any(cluster.replicas());
@@ -98,7 +99,6 @@ final class LongAbsences {
     standby.terminate();
     standby.standBy(true);
     standby.start();
-    standby.standBy(false);
     cluster.awaitReady(List.of(standby));
     removeFromReach(absent);
     if (chance.random().nextBoolean()
@@ -107,6 +107,8 @@ final class LongAbsences {
             () -> staying.size() > 2 || staying.stream().allMatch(it -> it.excludes(absent)))) {
       NodeProcess.kill(List.of(forgetful));
       startOnAnyDisk(forgetful);
+    } else {
+      crashDuringReplacement(standby, staying);
     }
     if (!Await.until(
         PATIENCE,
@@ -114,6 +116,7 @@ final class LongAbsences {
       cluster.onFailure.accept(standby + " has not replaced " + absent);
       return;
     }
+    standby.standBy(false);
     standby.votes = true;
     absent.votes = false;
     cluster.awaitReady(cluster.voters());
@@ -131,7 +134,24 @@ final class LongAbsences {
     cluster.awaitReady(cluster.voters());
     NodeProcess.kill(List.of(absent));
     absent.disk.wipe();
+    cluster.removeReplaced(absent);
     cluster.nodes.forEach(node -> node.listVoters(cluster.voters()));
+  }
+
+  /** The crash comes when the standby has been chosen, has started as a voter, or is listed. */
+  private void crashDuringReplacement(TestedNode standby, List<TestedNode> staying)
+      throws IOException, InterruptedException {
+    TestedNode victim = chance.random().nextInt(3) == 0 ? standby : chance.any(staying);
+    int step = chance.random().nextInt(3);
+    Await.until(
+        PATIENCE,
+        () ->
+            staying.stream().anyMatch(it -> lists(it, standby))
+                || (step == 0 && !standby.isReady())
+                || (step <= 1 && "follower".equals(standby.status().get("role"))));
+    log.accept("killing " + victim + " at step " + step + " of the replacement");
+    NodeProcess.kill(List.of(victim));
+    victim.start();
   }
 
   private static boolean lists(TestedNode node, TestedNode voter) {

@@ -67,8 +67,9 @@
  *       crash in turn, the last as it returns, and must come back on their own, empty or old disks.
  *   <li>{@code write-off}: all nodes are killed, and a minority stays down. The rest must wait
  *       until those are written off. Of five voters, one may be on an old or empty disk.
- *   <li>{@code replace-by-standby}: a standby must replace a voter that is out of reach. That one
- *       returns, all nodes are killed, and one may get a disk from before the change.
+ *   <li>{@code replace-by-standby}: a standby must replace a voter that is out of reach, though it
+ *       or another voter crashes at some step. The replaced one returns, all nodes are killed, and
+ *       one may get a disk from before the change.
  *   <li>{@code kill-zone}, {@code pause-zone}: nodes and consoles get three zones, and the leader's
  *       is lost. Its consoles must be served elsewhere, and then come back.
  * </ul>
