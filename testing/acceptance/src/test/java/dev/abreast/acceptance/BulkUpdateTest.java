@@ -19,8 +19,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class BulkUpdateTest extends InShell {
   private static final String COUNT_UP = "SET t.n = coalesce(t.n, 0) + 1";
@@ -129,6 +132,39 @@ final class BulkUpdateTest extends InShell {
 
     update("MATCH (t:Truck)", COUNT_UP).result();
     assertThat(row("MATCH (t) RETURN t.n")).containsExactly(2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MATCH", "OPTIONAL MATCH"})
+  void aVertexThatAnotherWriterMovesIsChangedOnce(String clause) throws Exception {
+    shell.loneVoter("data", port);
+    run("UNWIND range(1, 300) AS i CREATE (:Truck {id: i})<-[:DRIVES]-(:Driver {id: i, pay: 0})");
+    String link = "MATCH (d:Driver {id: %d}), (t:Truck {id: %d}) CREATE (d)-[:DRIVES]->(t)";
+    String unlink = "MATCH (:Driver {id: %d})-[e]->() DELETE e";
+    var hasMoved = new AtomicBoolean();
+    HoldingLink.Moment move =
+        _ -> {
+          if (batches() > 0 && !hasMoved.getAndSet(true)) {
+            // From a truck that is done, between two that are not, and to a second one.
+            List.of(unlink.formatted(1), link.formatted(1, 300)).forEach(this::run);
+            List.of(unlink.formatted(299), link.formatted(299, 298)).forEach(this::run);
+            List.of(link.formatted(2, 297), link.formatted(296, 295)).forEach(this::run);
+          }
+          return false;
+        };
+    try (var way = new HoldingLink(port, move)) {
+      Program update =
+          shell.abreast(
+              "update",
+              way.url(),
+              "MATCH (t:Truck) " + clause + " (t)<-[:DRIVES]-(d:Driver)",
+              "CALL (t, d) { SET t.paid = true, d.pay = d.pay + 100 } IN TRANSACTIONS OF 5 ROWS");
+      update.result();
+      assertThat(update.err()).contains("Left out 3 rows");
+    }
+
+    assertThat(row("MATCH (d:Driver) RETURN min(d.pay), max(d.pay)")).containsExactly(100L, 100L);
+    assertThat(row("MATCH (t:Truck) WHERE t.id <> 299 RETURN count(t.paid)")).containsExactly(299L);
   }
 
   @Test

@@ -7,12 +7,14 @@ import dev.abreast.cypher.bulk.BulkPlan;
 import dev.abreast.cypher.bulk.BulkStatement;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.protocol.StoredJson;
 import dev.abreast.protocol.ValueJson;
 import dev.abreast.transfer.UpdatePages.Entry;
+import dev.abreast.transfer.UpdateRows.Choice;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +37,9 @@ public final class BulkUpdate {
 
   private static final int IN_FLIGHT = 32;
 
+  /** How often in a row other writers may change a batch's rows while it is on its way. */
+  private static final int MOST_CLASHES = 200;
+
   /** A batch that gets one of these is sent again in halves. */
   private static final Set<ErrorCode> OF_THE_DATA =
       Set.of(
@@ -44,7 +49,7 @@ public final class BulkUpdate {
           ErrorCode.BAD_VALUE,
           ErrorCode.MISSING_VERTEX);
 
-  private record Sent(CompletableFuture<Committed> answer, List<Entry> entries) {}
+  private record Sent(CompletableFuture<Committed> answer, List<Entry> entries, Choice choice) {}
 
   private final Client client;
   private final BulkStatement statement;
@@ -57,6 +62,12 @@ public final class BulkUpdate {
   private int fullSize;
   private int size;
   private long applied;
+  private int clashes;
+
+  /** Whether the next batch, of one vertex, needs all of its commit's budget for the statement. */
+  private boolean dropsGuards;
+
+  private long rowsLeftOut;
 
   /**
    * Prepares an update.
@@ -98,6 +109,11 @@ public final class BulkUpdate {
     if (!at.isFinished()) {
       at = finishFrom(at);
     }
+    if (rowsLeftOut > 0) {
+      report.accept(
+          "Left out %,d rows that other writers made meanwhile, whose vertices might else have been changed twice"
+              .formatted(rowsLeftOut));
+    }
     done.make(at.matched());
     forget(at);
   }
@@ -116,18 +132,23 @@ public final class BulkUpdate {
 
   private UpdateBookmark finishFrom(UpdateBookmark start) {
     UpdatePages pages = new UpdatePages(client, planner.planFrom(start), params);
+    UpdateRows rows = new UpdateRows(client, pages.plan(), params);
+    rows.survey(pages, start.place());
     fullSize = batchSize(pages.plan());
     size = fullSize;
     UpdateBookmark at = start;
     while (!at.isFinished()) {
-      UpdateBookmark end = sendFrom(at, pages);
+      UpdateBookmark end = sendFrom(at, pages, rows);
       if (end != null) {
-        inFlight.add(new Sent(client.commit(job.move(end, end.finished(), List.of())), List.of()));
+        Commit last = job.move(end, end.finished(), Commit.of());
+        inFlight.add(new Sent(client.commit(last), List.of(), Choice.ALL));
         var _ = awaitAllBut(0);
       }
       // Whatever follows a refused batch fails its check of the job.
       while (!inFlight.isEmpty()) {
-        var _ = inFlight.remove().answer.handle((_, _) -> true).join();
+        Sent refused = inFlight.remove();
+        var _ = refused.answer.handle((_, _) -> true).join();
+        rows.takeBack(refused.choice);
       }
       at = job.read();
     }
@@ -171,7 +192,8 @@ public final class BulkUpdate {
   }
 
   /** Goes on until the end, and returns the bookmark there, or null if a batch is refused. */
-  private @Nullable UpdateBookmark sendFrom(UpdateBookmark start, UpdatePages pages) {
+  private @Nullable UpdateBookmark sendFrom(
+      UpdateBookmark start, UpdatePages pages, UpdateRows rows) {
     Progress progress = Progress.withBar(start.passed(), pages.size(), report);
     UpdateBookmark at = start;
     List<Entry> batch = new ArrayList<>();
@@ -186,7 +208,7 @@ public final class BulkUpdate {
           passed = progress.done();
         }
         if (batch.size() >= size) {
-          at = send(at, List.copyOf(batch), passed, pages);
+          at = send(at, List.copyOf(batch), passed, pages, rows);
           batch.clear();
           if (!awaitAllBut(IN_FLIGHT)) {
             return null;
@@ -194,38 +216,54 @@ public final class BulkUpdate {
         }
       }
     }
-    at = batch.isEmpty() ? at : send(at, batch, passed, pages);
+    at = batch.isEmpty() ? at : send(at, batch, passed, pages, rows);
     return awaitAllBut(0) ? at : null;
   }
 
   /** Sends a batch, which ends after so many vertices in all, and returns the bookmark there. */
   private UpdateBookmark send(
-      UpdateBookmark at, List<Entry> batch, long passed, UpdatePages pages) {
+      UpdateBookmark at, List<Entry> batch, long passed, UpdatePages pages, UpdateRows rows) {
     long matched = at.matched() + batch.stream().mapToLong(entry -> entry.matches().size()).sum();
     UpdateBookmark moved = at.movedTo(pages.plan(), batch.getLast().place(), passed, matched);
-    inFlight.add(new Sent(client.commit(job.move(at, moved, pages.changesFor(batch))), batch));
+    Choice choice = dropsGuards ? rows.choose(batch).unguarded() : rows.choose(batch);
+    dropsGuards = false;
+    Commit commit = new Commit(choice.guards(), pages.changesFor(batch, choice.leftOut()));
+    inFlight.add(new Sent(client.commit(job.move(at, moved, commit)), batch, choice));
     return moved;
   }
 
+  /** A batch that is refused stays in flight, with all that follow it. */
   private boolean awaitAllBut(int count) {
     while (inFlight.size() > count) {
-      Sent sent = inFlight.remove();
+      Sent sent = inFlight.element();
       try {
         var _ = sent.answer.join();
       } catch (CompletionException e) {
-        onRefused(sent.entries, failureOf(e));
+        onRefused(sent, failureOf(e));
         return false;
       }
+      rowsLeftOut += inFlight.remove().choice.leftOut().size();
+      clashes = 0;
       size = Math.min(++applied % IN_FLIGHT == 0 ? size + 1 : size, fullSize);
     }
     return true;
   }
 
-  private void onRefused(List<Entry> batch, Failure failure) {
+  private void onRefused(Sent sent, Failure failure) {
+    List<Entry> batch = sent.entries;
     boolean isOfData = OF_THE_DATA.contains(failure.code());
     if (isOfData && batch.size() > 1) {
       size = batch.size() / 2;
-    } else if (failure.code() != ErrorCode.GUARD_FAILED) {
+    } else if (isOfData && !sent.choice.guards().isEmpty()) {
+      size = 1;
+      dropsGuards = true;
+    } else if (failure.code() == ErrorCode.GUARD_FAILED && ++clashes < MOST_CLASHES) {
+      size = Math.max(1, size / 2);
+    } else if (failure.code() == ErrorCode.GUARD_FAILED) {
+      throw new AbreastException(
+          failure.code(),
+          "other writers keep changing what the next vertex matches. The same command goes on from here");
+    } else {
       String place = "";
       if (isOfData && !batch.isEmpty()) {
         place = "at the id " + new String(ValueJson.encode(batch.getFirst().id()), UTF_8) + ", ";

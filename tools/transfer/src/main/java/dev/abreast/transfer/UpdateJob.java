@@ -105,12 +105,11 @@ public final class UpdateJob {
   }
 
   /** A commit that applies only while the job is at {@code from}, and moves it one further. */
-  Commit move(UpdateBookmark from, UpdateBookmark to, List<Change> batch) {
-    return new Commit(List.of(), batch)
-        .withJobSteps(
-            List.of(
-                isAt(from),
-                new JobStep.Edit(jobName, null, to.batches(), JobJson.stateOf(to.entries()))));
+  Commit move(UpdateBookmark from, UpdateBookmark to, Commit batch) {
+    return batch.withJobSteps(
+        List.of(
+            isAt(from),
+            new JobStep.Edit(jobName, null, to.batches(), JobJson.stateOf(to.entries()))));
   }
 
   /** Ends the job, unless it has moved or another run has it. */

@@ -10,6 +10,7 @@ import dev.abreast.model.Change;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,17 @@ final class UpdatePages {
     Entry plus(Entry twin) {
       List<String> both = Stream.concat(matches.stream(), twin.matches.stream()).sorted().toList();
       return new Entry(label, id, vertices + twin.vertices, both);
+    }
+
+    /** Whether it comes no later than a place. */
+    boolean isUpTo(List<?> place) {
+      if (place.isEmpty() || !label.equals(place.getFirst())) {
+        return !place.isEmpty() && label.compareTo((String) place.getFirst()) < 0;
+      }
+      if (id instanceof String text && place.getLast() instanceof String last) {
+        return Arrays.compare(text.codePoints().toArray(), last.codePoints().toArray()) <= 0;
+      }
+      return id instanceof Long number && !(place.getLast() instanceof Long last && number > last);
     }
 
     List<?> place() {
@@ -141,20 +153,21 @@ final class UpdatePages {
         : entries;
   }
 
-  /** The statement for the vertices that have matched in these entries. */
-  List<Change> changesFor(List<Entry> entries) {
+  /** The statement for the vertices that have matched in these entries, but for some rows. */
+  List<Change> changesFor(List<Entry> entries, List<List<?>> leftOut) {
     List<Member> statements = new ArrayList<>();
     Map<String, List<Object>> idsByLabel = new LinkedHashMap<>();
     for (Entry entry : entries) {
       if (plan.isOneByOne()) {
-        entry.matches.forEach(
-            first -> statements.add(plan.batch(entry.label, first, List.of(entry.id), params)));
+        entry.matches.forEach(first ->
+            statements.add(plan.batch(entry.label, first, List.of(entry.id), leftOut, params)));
       } else {
         idsByLabel.computeIfAbsent(entry.label, _ -> new ArrayList<>()).add(entry.id);
       }
     }
     idsByLabel.forEach((label, ids) ->
-        statements.add(plan.batch(label, plan.label() == null ? label : null, ids, params)));
+        statements.add(
+            plan.batch(label, plan.label() == null ? label : null, ids, leftOut, params)));
     return statements.stream().<Change>map(Change.Cypher::new).toList();
   }
 }

@@ -40,7 +40,7 @@ final class UpdateTrial {
   }
 
   private void apply(List<Entry> batch) {
-    switch (local.apply(new Commit(List.of(), pages.changesFor(batch)))) {
+    switch (local.apply(new Commit(List.of(), pages.changesFor(batch, List.of())))) {
       case Committed done -> summary.add(new Diff(copy, done.revision()));
       case Failure failure when batch.size() == 1 -> {
         String id = new String(ValueJson.encode(batch.getFirst().id()), UTF_8);

@@ -86,6 +86,32 @@ final class BatchOverlap {
     return hasOneRowEach;
   }
 
+  /**
+   * Whether a vertex besides the leading one would change again in a second row. That is so if it
+   * gets a value from its own properties, or a new edge that doesn't end at the leading vertex.
+   */
+  boolean accumulatesIn(String name) {
+    Predicate<Variable> isIt = each -> !each.equals(leader) && each.name().equals(name);
+    return footprint.accesses.stream()
+        .anyMatch(write ->
+            switch (write.action()) {
+              case WRITE_PROPERTY -> isIt.test(write.element()) && isRead(write);
+              case CREATE -> {
+                Set<Variable> ends = footprint.facts.ends(Set.of(write.element()));
+                yield !ends.contains(leader) && ends.stream().anyMatch(isIt);
+              }
+              default -> false;
+            });
+  }
+
+  private boolean isRead(Access write) {
+    return footprint.accesses.stream()
+        .anyMatch(read ->
+            read.action() == Action.READ_PROPERTY
+                && read.element().equals(write.element())
+                && mayShareName(read, write));
+  }
+
   /** What one leading vertex may write, and the first MATCH clauses read for another. */
   Optional<String> withMatch(Predicate<Question> holds) {
     return find(leader, false, holds, (_, other) -> other.section() == Section.MATCH);

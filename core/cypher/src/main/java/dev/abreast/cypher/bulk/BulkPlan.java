@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,11 @@ public final class BulkPlan {
 
   private final String match;
   private final String outer;
-  private final String batch;
+  private final MatchRows rows;
+
+  /** What follows the clauses of {@link #rows}. */
+  private final String rest;
+
   private final boolean isOneByOne;
   private final BatchOverlap overlap;
 
@@ -53,7 +58,8 @@ public final class BulkPlan {
     isOneByOne = text.call != null && !isLoop;
 
     String loop = "FOREACH (%s IN [1] | %s)".formatted(fresh("the row"), body);
-    batch = String.join("\n", match, outer, entry, isLoop ? loop : body);
+    String further = ClauseEdits.leadingMatches(outer);
+    rest = String.join("\n", outer.substring(further.length()), entry, isLoop ? loop : body);
 
     String mark = "FOREACH (%s IN [] | DELETE null)".formatted(fresh("the mark"));
     String marked =
@@ -64,6 +70,13 @@ public final class BulkPlan {
             text.fresh("the vertex"),
             leader.name(),
             text.fresh("the mark"));
+    List<String> others =
+        LeadingVertex.allIn(text.match + "\n" + further).stream()
+            .flatMap(each -> Stream.ofNullable(each.name()))
+            .distinct()
+            .filter(overlap::accumulatesIn)
+            .toList();
+    rows = new MatchRows(text, variable, leader.label(), match + "\n" + further, others);
   }
 
   /** The label that it goes through, or null if it goes through all first labels. */
@@ -87,30 +100,23 @@ public final class BulkPlan {
     return isOneByOne;
   }
 
+  public MatchRows rows() {
+    return rows;
+  }
+
   /**
    * The statement for the vertices with a label and some ids.
    *
    * @param firstLabel if it is given, only for those that have it first
+   * @param leftOut those of its {@link #rows} for which it must not run
    */
   public Member batch(
       String label,
       @Nullable String firstLabel,
       List<Object> ids,
+      List<List<?>> leftOut,
       Map<String, @Nullable Object> params) {
-    String test = " WHERE labels(%s)[0] = $%s".formatted(variable, fresh("the label"));
-    Map<String, @Nullable Object> all = new HashMap<>(params);
-    all.put(text.fresh("the ids"), ids);
-    all.put(text.fresh("the label"), firstLabel);
-    return new Member(
-        "UNWIND $%1$s AS %2$s MATCH (%3$s:%4$s {id: %2$s})%5$s\n%6$s"
-            .formatted(
-                fresh("the ids"),
-                fresh("its id"),
-                variable,
-                backquote(label),
-                firstLabel == null ? "" : test,
-                batch),
-        all);
+    return rows.leavingOut(label, firstLabel, ids, leftOut, rest, params);
   }
 
   /**
@@ -200,7 +206,7 @@ public final class BulkPlan {
 
   /** The vertices that an interrupted run has passed don't count, since it may have added rows. */
   private boolean hasOneRowEach(Predicate<Question> holds) {
-    String rows = match + "\n" + outer;
+    String clauses = match + "\n" + outer;
     String isPassed =
         "%1$s.id <= $%2$s[1] OR (%1$s.id IS :: INTEGER AND $%2$s[1] >= '')"
             .formatted(variable, fresh(PLACE));
@@ -209,8 +215,8 @@ public final class BulkPlan {
             ? isPassed
             : "labels(%1$s)[0] < $%2$s[0] OR (labels(%1$s)[0] = $%2$s[0] AND (%3$s))"
                 .formatted(variable, fresh(PLACE), isPassed);
-    String hasSeveral = "NOT coalesce(%s, false) AND COUNT { %s } > 1".formatted(isBehind, rows);
-    return ClauseEdits.clausesOf(rows).stream().allMatch(each -> each.clause() != null)
+    String hasSeveral = "NOT coalesce(%s, false) AND COUNT { %s } > 1".formatted(isBehind, clauses);
+    return ClauseEdits.clausesOf(clauses).stream().allMatch(each -> each.clause() != null)
         && holds.test(Question.noneHas(Question.having(label()), variable, hasSeveral));
   }
 

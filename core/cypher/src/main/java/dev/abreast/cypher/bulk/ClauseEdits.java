@@ -30,6 +30,17 @@ final class ClauseEdits {
     return Syntax.parseWriting(text, Edition.NEWEST).action();
   }
 
+  /** The start of a text, up to its first clause that is no MATCH or OPTIONAL MATCH. */
+  static String leadingMatches(String text) {
+    return text.isEmpty()
+        ? text
+        : clausesOf(text).stream()
+            .filter(action -> action.clause() == null || action.clause().match() == null)
+            .findFirst()
+            .map(action -> text.substring(0, text.offsetByCodePoints(0, startOf(action))))
+            .orElse(text);
+  }
+
   /** The same clauses, in which no WITH drops any of these variables. */
   static String keepingInScope(List<String> names, String text) {
     Map<Integer, String> additions = new TreeMap<>();

@@ -36,7 +36,9 @@ final class BulkStatementTest {
     assertThat(plan.leaderName()).isEqualTo(variable);
     assertThat(plan.label()).isEqualTo(label);
     assertThat(Cypher.parse(plan.page("A", ">", 0L, 1, true, Map.of())).columns()).hasSize(3);
-    assertThat(Cypher.parseWriting(plan.batch("A", "A", List.of(), Map.of()).query()).writes())
+    assertThat(
+            Cypher.parseWriting(plan.batch("A", "A", List.of(), List.of(), Map.of()).query())
+                .writes())
         .isNotEmpty();
   }
 
@@ -204,7 +206,7 @@ final class BulkStatementTest {
         "MATCH (t:T)-->(s:S) WITH t, s MATCH (t) WHERE COUNT { CALL %s { MATCH (t) RETURN t AS x } RETURN x } = 2 SET t.n = 2"
             .formatted(imports);
     BulkPlan plan = BulkStatement.parse(text).plans().getFirst();
-    String batch = plan.batch("T", null, List.of(), Map.of()).query();
+    String batch = plan.batch("T", null, List.of(), List.of(), Map.of()).query();
     assertThat(batch.contains(BulkStatement.BOOKMARK_LABEL)).as(batch).isEqualTo(hides);
   }
 
