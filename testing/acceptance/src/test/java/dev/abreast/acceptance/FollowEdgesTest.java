@@ -314,7 +314,7 @@ class FollowEdgesTest extends WithDatabase {
       database.execute(removal);
       awaitRows(follower, visits, "[[7, 1, true], [8, 5, true]]");
       follower.process().destroyForcibly().waitFor();
-      write("MATCH (f:Fair) DETACH DELETE f");
+      write("MATCH ()-[v {mine: true}]->() DELETE v");
     }
   }
 
@@ -558,7 +558,8 @@ class FollowEdgesTest extends WithDatabase {
             database.url,
             url,
             "--in-steps",
-            "--recopy");
+            "--recopy",
+            "--delete-own-data");
     awaitRows(
         follower.awaitOutput("Following"),
         "MATCH (s:scans) RETURN s.id ORDER BY s.id",
@@ -576,12 +577,13 @@ class FollowEdgesTest extends WithDatabase {
       write("CREATE (:depots {id: 9}), (:Own:depots {id: 0})");
       expectStop(follow("--in-steps", "--name", "other"), "already has vertices labelled depots");
 
-      Program follower = follow("--in-steps", "--recopy");
+      expectStop(follow("--in-steps", "--recopy"), "already has vertices labelled depots");
+      Program follower = follow("--in-steps", "--recopy", "--delete-own-data");
       Shell.await(() -> job().isPresent());
       endAsAnEarlierRelease(follower);
     }
     expectStop(follow("--in-steps"), "already has vertices labelled depots");
-    follow("--in-steps", "--recopy").awaitOutput("Following");
+    follow("--in-steps", "--recopy", "--delete-own-data").awaitOutput("Following");
     assertThat(rows("MATCH (d:depots) RETURN d.id ORDER BY d.id")).hasToString("[[0], [1], [2]]");
   }
 
@@ -600,7 +602,8 @@ class FollowEdgesTest extends WithDatabase {
 
     write("MATCH (v) DETACH DELETE v");
     database.execute("INSERT INTO depots VALUES (3)");
-    expectStop(follower, "belongs to another graph");
+    expectStop(follower, "its job has been abandoned");
+    expectStop(follow(), "belongs to another graph");
     assertThat(rows("MATCH (v) RETURN v")).isEmpty();
   }
 

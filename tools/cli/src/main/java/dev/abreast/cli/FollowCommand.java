@@ -54,17 +54,23 @@ final class FollowCommand implements Callable<Integer> {
    * off since it copies every mapped row again. Turn it on once, when a stop's message asks for it.
    * See journal/following-postgres.md.
    */
-  @Option(names = "--recopy", description = "Replace the mapped labels with a new copy.")
+  @Option(names = "--recopy", description = "Copy the database again, and keep your own data.")
   private boolean recopy;
 
+  @Option(
+      names = "--delete-own-data",
+      description =
+          "Let --recopy delete or overwrite data that may be your own, where it would else refuse.")
+  private boolean deletesOwnData;
+
   /**
-   * Lifts the limit of 128 MiB on a copy. It is off since consoles then see states that PostgreSQL
-   * never had. Turn it on when a copy is refused as too large, and no console relies on the mapped
-   * labels yet. See journal/following-postgres.md.
+   * Lifts the limit of 128 MiB on a copy. It is off since the graph is then closed to consoles
+   * until the copy is whole. Turn it on when a copy is refused as too large. See
+   * journal/following-postgres.md.
    */
   @Option(
       names = "--in-steps",
-      description = "For a copy too large for one revision. Consoles see it while it is partial.")
+      description = "For a copy too large for one revision. Consoles wait until it is whole.")
   private boolean inSteps;
 
   @Option(names = "--drop", description = "Remove the slot and the publication, and end.")
@@ -76,7 +82,7 @@ final class FollowCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Postgres postgres = new Postgres(database);
     Mapping mapping = mappingFile == null ? null : Mapping.parse(Files.readString(mappingFile));
-    var options = new Follower.Options(name, mapping, recopy, inSteps);
+    var options = new Follower.Options(name, mapping, recopy, deletesOwnData, inSteps);
     try {
       if (printMapping) {
         System.out.println(Follower.defaultMapping(postgres, System.err::println).toJson());

@@ -117,7 +117,8 @@ record Bookmark(
     throw new CannotFollow(
         "a follower's record has been changed; delete its "
             + StatusVertex.LABEL
-            + " vertex, and run with --recopy");
+            + " vertex, abandon its job, and run with "
+            + OwnData.OPTION);
   }
 
   /** The property begins with the position for which its other numbers hold. */
@@ -164,6 +165,10 @@ record Bookmark(
     return new JobStep.Edit(jobOf(name), null, null, JobJson.stateOf(Map.of(entry, value)));
   }
 
+  static JobStep keep(String name, Footprint footprint) {
+    return set(name, Footprint.ENTRY, footprint.toJson());
+  }
+
   static JobStep stop(String name, CannotFollow stop) {
     return set(name, "stop", String.valueOf(stop.getMessage()));
   }
@@ -190,6 +195,10 @@ record Bookmark(
 
   /** Writes all of it. */
   JobStep put(String name) {
+    return put(name, false);
+  }
+
+  JobStep put(String name, boolean closesGraph) {
     Map<String, @Nullable Object> entries = place.properties();
     entries.putAll(Map.of("mapping", mapping.toJson(), "edited", isEdited));
     List.of(
@@ -213,7 +222,7 @@ record Bookmark(
             token,
             place.lsn(),
             reserved,
-            false,
+            closesGraph,
             JobJson.wholeStateOf(entries),
             false));
   }

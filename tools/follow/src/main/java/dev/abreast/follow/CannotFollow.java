@@ -54,7 +54,7 @@ public final class CannotFollow extends RuntimeException {
 
   static CannotFollow truncatesUsersData(Table table, long surplus) {
     return new CannotFollow(
-        "%s was truncated, and the graph has %,d more %s than it had rows. Nothing shows which are your own, so remove them or give them %s, and run this again. --recopy would delete them"
+        "%s was truncated, and the graph has %,d more %s than it had rows. Nothing shows which are your own, so remove them or give them %s, and run this again"
             .formatted(
                 table.relation.name(),
                 surplus,

@@ -61,6 +61,10 @@ record CatalogAssumption(
     boolean starts(String line) {
       return line.startsWith(subject.split("%", -1)[0]);
     }
+
+    boolean isSubjectOf(String line, String table, String column) {
+      return subjectOf(line).equals(subject.formatted(table, column, ""));
+    }
   }
 
   /** It takes no lock on a table, so it never waits for a migration. */
@@ -170,6 +174,11 @@ record CatalogAssumption(
 
   static String detailOf(String line) {
     return line.substring(line.lastIndexOf('\t') + 1);
+  }
+
+  /** The table that the line of a {@link Kind#REFERENCE} refers to. */
+  static long referredOid(String line) {
+    return Long.parseLong(detailOf(line).split("\\.", -1)[1]);
   }
 
   static String subjectOf(String line) {

@@ -53,18 +53,25 @@ final class FirstCopy {
   }
 
   /** Gives the changes that make the copy, and returns each table's number of rows. */
-  List<Long> write(Consumer<Change> out) throws SQLException {
+  List<Long> write(String verb, Consumer<Change> out) throws SQLException {
     Map<Table, Long> rows = new HashMap<>();
     for (Table table : tables) {
       if (table.link == null) {
         rows.put(
             table,
-            read(table, "vertices", row -> table.writeVertex(table.key(row), row, true, out)));
+            read(
+                table,
+                verb + " the vertices",
+                row -> table.writeVertex(table.key(row), row, true, out)));
       }
     }
     for (Table table : tables) {
       if (table.hasEdges()) {
-        long found = read(table, "edges", row -> table.writeEdges(table.key(row), row, true, out));
+        long found =
+            read(
+                table,
+                verb + " the edges",
+                row -> table.writeEdges(table.key(row), row, true, out));
         rows.putIfAbsent(table, found);
       }
     }
@@ -84,8 +91,7 @@ final class FirstCopy {
             reportedNanos = System.nanoTime();
             String of = estimate < count ? "" : " of about %,d".formatted(estimate);
             notes.accept(
-                "Copying the %s of %s: %,d rows%s"
-                    .formatted(purpose, table.relation.name(), count, of));
+                "%s of %s: %,d rows%s".formatted(purpose, table.relation.name(), count, of));
           }
         });
     return count;

@@ -2,7 +2,6 @@ package dev.abreast.follow;
 
 import dev.abreast.client.Client;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
@@ -10,7 +9,6 @@ import dev.abreast.model.HalfLoaded;
 import dev.abreast.model.Job;
 import dev.abreast.model.JobStep;
 import dev.abreast.model.Member;
-import dev.abreast.model.VertexId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -35,10 +33,19 @@ public final class Follower {
    * @param name of the slot, the publication and the bookmark
    * @param mapping null for that of the copy, or for a new copy the default one
    * @param recopy whether to replace the copy, and take over the slot
+   * @param deletesOwnData whether a new copy may delete what may be the user's own
    * @param inSteps whether a copy may apply in many revisions
    */
-  public record Options(String name, @Nullable Mapping mapping, boolean recopy, boolean inSteps) {
+  public record Options(
+      String name,
+      @Nullable Mapping mapping,
+      boolean recopy,
+      boolean deletesOwnData,
+      boolean inSteps) {
     public Options {
+      if (deletesOwnData && !recopy) {
+        throw new IllegalArgumentException("--delete-own-data goes with --recopy");
+      }
       if (!name.matches("[a-z_][a-z0-9_]{0,62}")) {
         throw new IllegalArgumentException(
             "a follower's name has up to 63 small letters, digits and underscores");
@@ -51,7 +58,15 @@ public final class Follower {
   private final GraphReader graph;
   private final Options options;
   private final Consumer<String> notes;
+
+  /** These options count for one copy. */
   private boolean mustRecopy;
+
+  private boolean deletesOwnData;
+
+  /** Whether this process has had the job, and so must stop if that is gone. */
+  private boolean hasHeldJob;
+
   private boolean hasReachedBoth;
   private String lastTrouble = "";
 
@@ -66,6 +81,7 @@ public final class Follower {
     this.notes = notes;
     graph = new GraphReader(client, patient);
     mustRecopy = options.recopy();
+    deletesOwnData = options.deletesOwnData();
   }
 
   public static Mapping defaultMapping(Postgres postgres, Consumer<String> notes)
@@ -145,16 +161,21 @@ public final class Follower {
     // Even a node that keeps no jobs answers this, so the follower then waits for its upgrade.
     client.query(Map.of()).join();
     hasReachedBoth = true;
-    if (graph.isHalfLoaded()) {
-      return "a restore or the import of an export has not finished. If it has stopped, run it again";
-    }
     String rival = "another follower named " + options.name() + " is at work";
     if (!isAlone) {
       return rival;
     }
+    if (graph.isHalfLoaded(options.name())) {
+      return "a restore, the import of an export or another follower's copy in steps has not finished. If it has stopped, run it again";
+    }
     slot.tryDropDraft();
     adoptEarlierBookmark();
     Bookmark bookmark = graph.bookmark(slot.name);
+    if (bookmark == null && hasHeldJob) {
+      throw new CannotFollow(
+          "its job has been abandoned, or its vertex %s deleted. Run with --recopy to follow again, or else with --drop"
+              .formatted(StatusVertex.idOf(slot.name)));
+    }
     if (bookmark == null || !bookmark.hasCopy() || mustRecopy) {
       bookmark = copy(sessions, slot, bookmark);
     } else if (options.mapping() != null && !options.mapping().equals(bookmark.mapping())) {
@@ -163,8 +184,10 @@ public final class Follower {
     } else if (bookmark.stop() != null) {
       throw new CannotFollow("an earlier run stopped, since " + bookmark.stop());
     }
+    hasHeldJob = true;
+    deletesOwnData = false;
     requireOwnRows(bookmark.labels());
-    Sender sender = new Sender(client, slot.name, bookmark, false);
+    Sender sender = new Sender(client, slot.name, bookmark, false, false);
     Streams streams = new Streams(sessions, slot, sender, graph, notes);
     try (Repeater _ = new Repeater(DRAFT_RETRY_MILLIS, slot::tryDropDraft)) {
       Runnable onReady = () -> lastTrouble = "";
@@ -191,7 +214,7 @@ public final class Follower {
       return;
     }
     Bookmark earlier = vertex.bookmark();
-    if (!earlier.hasCopy() && !options.recopy()) {
+    if (!earlier.hasCopy() && !deletesOwnData) {
       // That release reserved no label, so clients may have written among its rows.
       earlier.labels().forEach(this::requireUnused);
     }
@@ -216,11 +239,13 @@ public final class Follower {
     }
   }
 
-  /** Replaces what an earlier copy left, if there was one, and returns the new bookmark. */
+  /** Makes a copy, mends what an earlier one left, and returns the new bookmark. */
   private Bookmark copy(Sessions sessions, Slot slot, @Nullable Bookmark old)
       throws SQLException, InterruptedException {
+    Job job = graph.job(slot.name);
+    Bookmark last = old != null || !mustRecopy ? old : lastKnown(job);
     boolean isEdited = options.mapping() != null;
-    if (old != null && old.isEdited() && !isEdited) {
+    if (last != null && last.isEdited() && !isEdited) {
       // The default one might show what the user had left out.
       throw new CannotFollow("the last copy was made with --mapping, so a new one needs it too");
     }
@@ -236,21 +261,27 @@ public final class Follower {
       requireOwnRows(kept);
     }
     requireUnshared(mapping.labels(), Bookmark::wantedLabels);
-    List<String> owned = old == null ? List.of() : giveUpShared(old.labels());
-    if (!options.recopy()) {
-      if (old == null) {
-        requireUnused(slot);
-      }
-      mapping.labels().stream()
-          .filter(label -> !owned.contains(label))
-          .forEach(this::requireUnused);
+    List<String> owned = old != null ? giveUpShared(old.labels()) : unshared(last);
+    Footprint earlier =
+        last == null ? Footprint.NONE : Footprint.of(last, job, catalog).within(owned);
+    Footprint next = Footprint.of(schema.tables.values());
+    if (old == null && !mustRecopy) {
+      requireUnused(slot);
     }
-    List<String> replaced =
-        Stream.concat(owned.stream(), mapping.labels().stream()).distinct().toList();
+    List<String> added = mapping.labels().stream().filter(label -> !owned.contains(label)).toList();
+    if (!deletesOwnData) {
+      added.forEach(this::requireUnused);
+      if (last != null) {
+        new OwnData(graph, slot.name).requireSafe(last, owned, earlier, next);
+      }
+    }
     new Slot(slot.name, reading).publish(schema.tables.values());
 
-    // A copy at one revision leaves nothing behind if it is interrupted.
-    List<String> written = options.inSteps() ? replaced : owned;
+    // A first copy at one revision leaves nothing behind if it is interrupted.
+    List<String> written =
+        options.inSteps() || mustRecopy
+            ? Stream.concat(owned.stream(), added.stream()).toList()
+            : owned;
     Bookmark claim =
         new Bookmark(
             Job.newToken(),
@@ -262,12 +293,12 @@ public final class Follower {
             List.of(),
             List.of());
     List<String> unused =
-        options.recopy()
-            ? List.of()
-            : written.stream().filter(label -> !owned.contains(label)).toList();
-    claim(claim, old, unused);
-    Sender sender = new Sender(client, slot.name, claim, options.inSteps());
+        deletesOwnData ? List.of() : written.stream().filter(added::contains).toList();
+    boolean closesGraph = options.inSteps() || (job != null && job.closesGraph());
+    claim(claim, earlier, closesGraph, old, job, unused);
+    Sender sender = new Sender(client, slot.name, claim, options.inSteps(), closesGraph);
     mustRecopy = false; // The claim says so from here on.
+    hasHeldJob = true;
     // Another may have claimed one meanwhile.
     requireUnshared(mapping.labels(), Bookmark::wantedLabels);
     slot.dropSlot();
@@ -295,9 +326,13 @@ public final class Follower {
       }
       List<CatalogAssumption> facts = CatalogAssumption.read(reading, slot.name, mapping);
       List<String> departed = departures.takeChange().orElse(List.of());
-      // Any other label was unused as this began, so what it has by now is a client's.
-      deleteAll(options.recopy() ? replaced : owned, sender);
-      List<Long> counts = copy.write(sender);
+      Leftovers leftovers = new Leftovers(graph, earlier, written);
+      long deleted = leftovers.remove(copy, sender, options.inSteps());
+      if (options.inSteps()) {
+        sender.keep(earlier.plus(next));
+      }
+      List<Long> counts =
+          copy.write("Copying", change -> sender.accept(leftovers.overwriting(change)));
       reading.commit();
       Bookmark bookmark =
           new Bookmark(
@@ -314,8 +349,33 @@ public final class Follower {
       sender.awaitAll();
       long rows = counts.stream().mapToLong(Long::longValue).sum();
       notes.accept("Copied %,d rows of %d tables.".formatted(rows, schema.tables.size()));
+      if (deleted > 0) {
+        notes.accept("Deleted %,d vertices that have no row.".formatted(deleted));
+      }
       return bookmark;
     }
+  }
+
+  /**
+   * What is left of a bookmark that has lost its vertex or its job. Without the job, nothing shows
+   * which vertices are the copy's, so the vertex counts only on the user's word.
+   */
+  private @Nullable Bookmark lastKnown(@Nullable Job job) {
+    if (job != null) {
+      return Bookmark.of(job);
+    }
+    StatusVertex vertex = graph.statusVertices().get(options.name());
+    return vertex != null && deletesOwnData ? vertex.bookmark() : null;
+  }
+
+  /** The labels of such a bookmark that no other follower has taken since. */
+  private List<String> unshared(@Nullable Bookmark last) {
+    List<String> labels = new ArrayList<>(last == null ? List.of() : last.labels());
+    graph
+        .bookmarksBesides(options.name())
+        .values()
+        .forEach(other -> labels.removeAll(other.wantedLabels()));
+    return labels;
   }
 
   /**
@@ -324,35 +384,28 @@ public final class Follower {
    *
    * @param unused those of its labels that must have no vertices so far
    */
-  private void claim(Bookmark claim, @Nullable Bookmark old, List<String> unused) {
+  private void claim(
+      Bookmark claim,
+      Footprint earlier,
+      boolean closesGraph,
+      @Nullable Bookmark old,
+      @Nullable Job job,
+      List<String> unused) {
     String name = options.name();
-    List<Guard> guards = new ArrayList<>(List.of(new Guard.Absent(HalfLoaded.MARK)));
+    List<Guard> guards = new ArrayList<>();
+    if (job == null || !job.closesGraph()) {
+      guards.add(new Guard.Absent(HalfLoaded.MARK));
+    }
     unused.forEach(label -> guards.add(new Guard.None(new Member(GraphReader.anyVertex(label)))));
-    // A job whose vertex has been deleted is no bookmark.
     JobStep isUnchanged =
         old != null
             ? old.isAt(name, old.place())
-            : new JobStep.Check(
-                Bookmark.jobOf(name),
-                graph.jobs().stream()
-                    .filter(job -> job.name().equals(Bookmark.jobOf(name)))
-                    .map(Job::token)
-                    .findAny()
-                    .orElse(Job.NO_TOKEN));
-    Commit commit = new Commit(guards, List.of(StatusVertex.put(name, claim)));
-    client.commit(commit.withJobSteps(List.of(isUnchanged, claim.put(name)))).join();
-  }
-
-  private void deleteAll(List<String> labels, Sender sender) {
-    Consumer<VertexId> delete = vertex -> sender.accept(new Change.Delete(vertex));
-    for (String label : labels) {
-      if (options.inSteps()) {
-        graph.drain(label, delete, sender::flush);
-      } else {
-        graph.vertices(label, delete);
-      }
-    }
-    sender.endDeletes();
+            : new JobStep.Check(Bookmark.jobOf(name), job == null ? Job.NO_TOKEN : job.token());
+    List<JobStep> steps =
+        List.of(isUnchanged, claim.put(name, closesGraph), Bookmark.keep(name, earlier));
+    client
+        .commit(new Commit(guards, List.of(StatusVertex.put(name, claim))).withJobSteps(steps))
+        .join();
   }
 
   /** Even in a snapshot, PostgreSQL takes partitions and enums' names from its present catalog. */
@@ -432,8 +485,8 @@ public final class Follower {
   private void requireUnused(String label) {
     if (graph.hasVertices(label)) {
       throw new CannotFollow(
-          "the graph already has vertices labelled %s: map the table to another label, or replace them with --recopy"
-              .formatted(label));
+          "the graph already has vertices labelled %s: map the table to another label, or run with %s, which deletes those that may be your own"
+              .formatted(label, OwnData.OPTION));
     }
   }
 }

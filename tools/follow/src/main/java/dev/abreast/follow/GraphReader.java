@@ -18,8 +18,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +102,15 @@ final class GraphReader {
     return others;
   }
 
-  List<Job> jobs() {
+  /** A follower's job, even if its vertex is gone. */
+  @Nullable Job job(String name) {
+    return jobs().stream()
+        .filter(job -> job.name().equals(Bookmark.jobOf(name)))
+        .findAny()
+        .orElse(null);
+  }
+
+  private List<Job> jobs() {
     try {
       return JobListing.jobsIn(rows(JobListing.OPEN.query(), Map.of()));
     } catch (RuntimeException e) {
@@ -108,8 +118,11 @@ final class GraphReader {
     }
   }
 
-  boolean isHalfLoaded() {
-    return jobs().stream().anyMatch(Job::closesGraph) || count(List.of(HalfLoaded.MARK)) > 0;
+  /** Whether anything but this follower's own copy closes the graph. */
+  boolean isHalfLoaded(String name) {
+    return jobs().stream()
+            .anyMatch(job -> job.closesGraph() && !job.name().equals(Bookmark.jobOf(name)))
+        || count(List.of(HalfLoaded.MARK)) > 0;
   }
 
   /**
@@ -203,7 +216,35 @@ final class GraphReader {
     return "MATCH (v:%s) RETURN v.id LIMIT 1".formatted(quoted(label));
   }
 
+  /** One of these properties that a vertex with this first label has, if there is any. */
+  @Nullable String anyPropertyOf(String label, List<String> names) {
+    String query =
+        "MATCH (v:%s) WHERE labels(v)[0] = $own UNWIND [name IN keys(v) WHERE name IN $names] AS name RETURN min(name)"
+            .formatted(quoted(label));
+    return (String)
+        rows(patient, query, Map.of("own", label, "names", names)).getFirst().getFirst();
+  }
+
+  /**
+   * Whether a vertex with this first label has another label, another property than these, or an
+   * edge with a key or of another type.
+   */
+  boolean hasMoreThan(String label, List<String> names, List<String> types) {
+    Map<String, @Nullable Object> params = Map.of("own", label, "names", names, "types", types);
+    return Stream.of(
+            ") WHERE (size(labels(v)) > 1 OR any(name IN keys(v) WHERE name <> 'id' AND NOT name IN $names))",
+            ")-[x]-() WHERE NOT (type(x) IN $types AND %s)".formatted(hasNoKey("endNode(x)")))
+        .map(
+            rest -> "MATCH (v:" + quoted(label) + rest + " AND labels(v)[0] = $own RETURN count(*)")
+        .anyMatch(query -> sum(rows(patient, query, params)) > 0);
+  }
+
   void vertices(String label, Consumer<VertexId> out) {
+    pagesOfVertices(label, page -> page.forEach(out));
+  }
+
+  /** Gives the vertices with this first label. */
+  void pagesOfVertices(String label, Consumer<List<VertexId>> out) {
     if (!tryListing(label, out)) {
       throw new CannotFollow(
           "the graph can't list the vertices labelled %s, since too many of their ids begin alike. --recopy --in-steps gets past it"
@@ -212,24 +253,30 @@ final class GraphReader {
   }
 
   /**
-   * Gives each vertex of a label at least once, for them to be deleted.
+   * Gives each vertex of a label at least once, in pages, for some to be deleted.
    *
-   * @param flush returns once those that were given are gone, apart from a few
+   * @param flush returns once those that were given and don't stay are gone, apart from a few
    */
-  void drain(String label, Consumer<VertexId> out, Runnable flush) {
+  void drain(
+      String label, Consumer<List<VertexId>> out, Predicate<VertexId> stays, Runnable flush) {
     String query =
-        "MATCH (v:%s) WHERE labels(v)[0] = $own WITH v LIMIT %d RETURN v.id"
+        "MATCH (v:%s) WHERE labels(v)[0] = $own WITH v SKIP $kept LIMIT %d RETURN v.id"
             .formatted(quoted(label), PAGE_ROWS);
+    long kept = 0;
     for (boolean isDone = tryListing(label, out); !isDone; ) {
       flush.run();
-      var page = rows(patient, query, Map.of("own", label));
-      page.forEach(row -> out.accept(new VertexId(label, requireNonNull(row.getFirst()))));
+      List<VertexId> page =
+          rows(patient, query, Map.of("own", label, "kept", kept)).stream()
+              .map(row -> new VertexId(label, requireNonNull(row.getFirst())))
+              .toList();
+      out.accept(page);
+      kept += page.stream().filter(stays).count();
       isDone = page.size() < PAGE_ROWS;
     }
   }
 
   /** To find where a page begins, a node must compare all the ids that its index can't order. */
-  private boolean tryListing(String label, Consumer<VertexId> out) {
+  private boolean tryListing(String label, Consumer<List<VertexId>> out) {
     try {
       list(label, out);
       return true;
@@ -241,7 +288,7 @@ final class GraphReader {
     }
   }
 
-  private void list(String label, Consumer<VertexId> out) {
+  private void list(String label, Consumer<List<VertexId>> out) {
     if (!hasVertices(label)) {
       return; // The pages would make the node keep an index.
     }
@@ -251,7 +298,7 @@ final class GraphReader {
         "v.id",
         Map.of("own", label),
         PAGE_ROWS,
-        page -> page.forEach(id -> out.accept(new VertexId(label, id))));
+        page -> out.accept(page.stream().map(id -> new VertexId(label, id)).toList()));
   }
 
   /**

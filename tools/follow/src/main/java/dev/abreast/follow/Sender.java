@@ -43,6 +43,7 @@ final class Sender implements Consumer<Change> {
   private final String name;
   private final Bookmark held;
   private final boolean isInSteps;
+  private final boolean closesGraph;
   private final Deque<Sent> inFlight = new ArrayDeque<>();
   private long bytesInFlight;
   private Place sent;
@@ -60,12 +61,14 @@ final class Sender implements Consumer<Change> {
   /**
    * @param held the bookmark as the graph has it
    * @param isInSteps whether each part applies at once. Otherwise they are staged
+   * @param closesGraph whether its own job does
    */
-  Sender(Client client, String name, Bookmark held, boolean isInSteps) {
+  Sender(Client client, String name, Bookmark held, boolean isInSteps, boolean closesGraph) {
     this.client = client;
     this.name = name;
     this.held = held;
     this.isInSteps = isInSteps;
+    this.closesGraph = closesGraph;
     sent = held.place();
     acknowledged = sent;
   }
@@ -88,6 +91,11 @@ final class Sender implements Consumer<Change> {
         commit(List.of(hub), null, List.of()).join();
       }
     }
+  }
+
+  /** Notes in the job what the next steps may write. */
+  synchronized void keep(Footprint footprint) {
+    commit(List.of(), null, List.of(Bookmark.keep(name, footprint))).join();
   }
 
   /** Sends what it has as a part. In steps, that has applied when this returns. */
@@ -214,8 +222,9 @@ final class Sender implements Consumer<Change> {
   }
 
   private CompletableFuture<?> commit(List<Change> all, @Nullable Stage part, List<JobStep> steps) {
+    Guard isThere = StatusVertex.isThere(name, sent);
     List<Guard> guards =
-        List.of(StatusVertex.isThere(name, sent), new Guard.Absent(HalfLoaded.MARK));
+        closesGraph ? List.of(isThere) : List.of(isThere, new Guard.Absent(HalfLoaded.MARK));
     return client.commit(
         new Commit(guards, all)
             .asPart(part)

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -241,6 +242,16 @@ final class Table {
         .toList();
   }
 
+  /** The names of all the properties that a row may get. */
+  List<String> names() {
+    return Stream.concat(properties.stream().map(Property::name), nullMarks.values().stream())
+        .toList();
+  }
+
+  static String nullMarkOf(String column) {
+    return NULL_MARK_PREFIX + column;
+  }
+
   /** Those of {@link #nullMarksOf} for all its foreign keys. */
   Map<Integer, String> nullMarks() {
     return nullMarks;
@@ -253,7 +264,7 @@ final class Table {
   Map<Integer, String> nullMarksOf(End end) {
     Map<Integer, String> marks = new HashMap<>();
     for (KeyPart part : end.parts()) {
-      marks.put(part.place(), NULL_MARK_PREFIX + columns.get(part.place()).name());
+      marks.put(part.place(), nullMarkOf(columns.get(part.place()).name()));
     }
     properties.forEach(property -> marks.remove(property.place()));
     start.parts().forEach(part -> marks.remove(part.place()));
