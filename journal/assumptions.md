@@ -163,6 +163,10 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | | a token never comes back, so its refusal need not be remembered | the commands draw each at random |
 | Reserved labels | every write reaches the log as plain changes that name their vertices | `JobsTest.aReservedLabelRefusesEveryOtherWriterUntilTheJobEnds` and `aStageIsCheckedAsItApplies` |
 | [The proof that a copy has its null marks](bugs/follower-removes-your-own-edge.md) | what PostgreSQL wrote before the publication is as the copy found it | `FollowEdgesTest.theFirstBacklogOfACopyWithoutNullMarksRemovesNoEdgeOfTheUser` |
+| A new copy keeps a vertex or an edge whose hash it has seen | no deleted row shares 64 bits with a present one | a new seed for each copy. The odds are the product of their numbers in 2^64 |
+| A new copy removes only what its footprint names | the job has the footprint before a step writes beyond it | `Sender.keep` waits for its commit |
+| A rerun of an import passes over a batch | its vertices and edges are still there | `LoadedRows` |
+| An update runs the rows that it has chosen | the batch matches the same rows when it applies | the guard of `MatchRows.differing`, which is dropped only for one vertex whose commit has failed with it |
 
 ## Coverage and the test of writes
 

@@ -729,8 +729,54 @@ class ImportRerunTest extends InShell {
     }
   }
 
+  @Test
+  void aRowWithNoKeyIsNotMatchedWithAnAddedEdge() throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    write("paid.csv", 2, i -> i == 0 ? ":START_ID(A),:END_ID(A)" : "1,2");
+    write("back.csv", 2, i -> i == 0 ? ":START_ID(A),:END_ID(A)" : "2,1");
+    load("--edges=PAID=paid.csv", "--add-edges").result();
+    for (String option : List.of("--overwrite-edges=false", "--overwrite-edges")) {
+      var again = load("--edges=PAID=paid.csv", option);
+      assertThat(again.awaitOutput("which --add-edges made").exitCode()).isEqualTo(2);
+    }
+    load("--edges=PAID=back.csv").result();
+    assertThat(rows(PAYMENTS)).isEqualTo("[[2]]");
+  }
+
   @ParameterizedTest
-  @CsvSource({"false, false", "true, true", "true, false", "false, true"})
+  @CsvSource({"--add-edges, --overwrite-edges", "--overwrite-edges, --add-edges"})
+  void aRunGoesOnOnlyWithTheSameOptionForEdges(String first, String other) throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    write("paid.csv", LINES + 1, i -> i == 0 ? ":START_ID(A),:END_ID(A),cents" : "1,2," + i);
+    interrupt("--edges=PAID=paid.csv", first);
+    for (String option : List.of(other, "--add-edges=false")) {
+      var changed = load("--edges=PAID=paid.csv", option);
+      assertThat(changed.awaitOutput("another choice").exitCode()).isEqualTo(2);
+    }
+    load("--edges=PAID=paid.csv", first).awaitOutput("not loaded again").result();
+    assertThat(rows(PAYMENTS)).isEqualTo("[[%d]]", LINES);
+  }
+
+  @Test
+  void anImportDoesNotPassOverRowsThatAreGone() throws Exception {
+    interrupt("pay.jsonl");
+    commit("{'delete':['Account',1500]}");
+    var asking = load("pay.jsonl");
+    assertThat(asking.awaitOutput("line 1501 has been deleted").exitCode()).isEqualTo(2);
+    String word = asking.err().replaceFirst("(?s).*abreast commit '(.*)'.*", "$1");
+    shell.abreast("commit", url, word).result();
+    load("pay.jsonl").result();
+    assertThat(rows(BALANCES)).isEqualTo("[[10,%d]]", LINES - 1);
+
+    writeRows("rows.csv", 10);
+    interrupt("--nodes=Account=rows.csv");
+    commit("{'delete':['Account',1500]}");
+    load("--nodes=Account=rows.csv").awaitOutput("Starting over").result();
+    assertThat(rows("MATCH (a {id: 1500}) RETURN a.balance")).isEqualTo("[[10]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, true", "false, true"})
   void aRunThatGoesOnNeitherMeetsNorDoublesItsOwnEdges(boolean firstAdds, boolean secondAdds)
       throws Exception {
     commit("{'put':['A',1]},{'put':['A',2]}");

@@ -105,7 +105,8 @@ final class ImportCommand implements Callable<Integer> {
    */
   @Option(
       names = "--merge-parallel-edges",
-      description = "Make one edge of rows that have the same ends and type, and no :KEY.")
+      description =
+          "Make one edge of rows that have the same ends and type, and no key or the same one.")
   private boolean mergeParallelEdges;
 
   /**

@@ -102,7 +102,7 @@ final class Compression {
       requireAllListed(Collections.list(archive.getEntriesInPhysicalOrder()), bytes);
       List<ZipArchiveEntry> files =
           Collections.list(archive.getEntries()).stream()
-              .filter(entry -> entry.getName().matches("(.*/)?[^./][^/]*"))
+              .filter(entry -> entry.getName().matches("(?s)(.*/)?[^./][^/]*"))
               .toList();
       if (files.size() != 1) {
         throw new IllegalArgumentException(

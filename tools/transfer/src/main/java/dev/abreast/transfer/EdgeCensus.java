@@ -35,6 +35,7 @@ final class EdgeCensus {
   private long rowsWithOutsideEnds;
   private long rowsWithUnknownEnds;
   private boolean leavesGaps = true;
+  private boolean mergesById;
 
   EdgeCensus(VertexCatalog vertices, Import.Rules rules) {
     this.vertices = vertices;
@@ -47,6 +48,15 @@ final class EdgeCensus {
 
   boolean mergesParallel() {
     return rules.mergeParallelEdges();
+  }
+
+  void noteMergingById() {
+    mergesById = true;
+  }
+
+  /** Whether a plain {@code id} keeps rows apart that releases before 0.12.0 merged. */
+  boolean mergesById() {
+    return mergesById;
   }
 
   boolean skipsDangling() {

@@ -55,8 +55,14 @@ final class EdgeLayout implements CsvSource.Layout {
     merges = declaredKey.isPresent() || ends.isForeignKey() || edges.mergesParallel();
     keyColumn =
         declaredKey
-            .or(() -> merges ? Optional.empty() : header.peek(column -> column.isCalled("id")))
+            .or(() ->
+                ends.isForeignKey()
+                    ? Optional.empty()
+                    : header.peek(column -> column.isCalled("id")))
             .orElse(null);
+    if (declaredKey.isEmpty() && keyColumn != null && merges) {
+      edges.noteMergingById();
+    }
     header.takeProperties(dialect);
   }
 

@@ -3,6 +3,7 @@ package dev.abreast.transfer;
 import static dev.abreast.transfer.TextFile.shown;
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -24,6 +25,9 @@ final class EndColumns {
   private final Header header;
   private final VertexCatalog catalog;
 
+  /** The columns that were taken for an end only because they come first. */
+  private final List<Heading> leading = new ArrayList<>();
+
   EndColumns(Header header, VertexCatalog catalog) {
     this.header = header;
     this.catalog = catalog;
@@ -39,6 +43,7 @@ final class EndColumns {
     Optional<End> to =
         goesByLabels ? takeLeading() : takeStated("end_id", TO_WORDS).or(this::takeLeading);
     if (from.isPresent() && to.isPresent()) {
+      requireNoRival(owner != null);
       return new Found(from.get(), to.get(), false);
     }
     if (owner != null && !owner.isEmpty()) {
@@ -113,6 +118,18 @@ final class EndColumns {
                 rowsAreVertices ? ", or use --foreign-key" : ""));
   }
 
+  /** A table of several tenants often begins with the tenant, and has its ends after that. */
+  private void requireNoRival(boolean rowsAreVertices) {
+    List<Heading> rivals = namedForLabels();
+    if (!leading.isEmpty() && !rivals.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the ends of an edge may be in any of %s; call those that are as in :START_ID(Load),:END_ID(Truck)%s"
+              .formatted(
+                  describe(Stream.concat(leading.stream(), rivals.stream()).toList()),
+                  rowsAreVertices ? ", or use --foreign-key" : ""));
+    }
+  }
+
   /** A column that is declared a date, say, holds no ids. */
   private static boolean isWord(Heading column, List<String> words) {
     ValueType type = ValueType.named(column.type());
@@ -149,10 +166,10 @@ final class EndColumns {
 
   /** One of the first two columns, if it is called as a label is: {@code load_id}. */
   private Optional<End> takeLeading() {
-    return namedForLabels().stream()
-        .filter(column -> column.index() < 2)
-        .findFirst()
-        .map(this::take);
+    Optional<Heading> found =
+        namedForLabels().stream().filter(column -> column.index() < 2).findFirst();
+    found.ifPresent(leading::add);
+    return found.map(this::take);
   }
 
   private End take(Heading column) {

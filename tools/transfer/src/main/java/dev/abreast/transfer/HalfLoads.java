@@ -12,7 +12,10 @@ import java.util.function.Consumer;
 record HalfLoads(List<Job> jobs, List<LoadRecord> ofEarlierReleases) {
   static HalfLoads read(Client client) {
     return new HalfLoads(
-        JobRecords.readAny(client).stream().filter(Job::closesGraph).toList(),
+        JobRecords.readAny(client).stream()
+            .filter(
+                job -> job.closesGraph() && !job.name().startsWith(ExportedFollowers.JOB_PREFIX))
+            .toList(),
         LegacyImports.read(client).stream().filter(each -> each.job().closesGraph()).toList());
   }
 

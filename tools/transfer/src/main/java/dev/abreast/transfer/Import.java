@@ -4,14 +4,18 @@ import dev.abreast.client.Client;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Loads files into a cluster: those of vertices first, then of edges, then of commits. */
 public final class Import {
@@ -83,6 +87,7 @@ public final class Import {
   private final StringBuilder paths = new StringBuilder();
   private final boolean hasExport;
   private final ExportMarks marks = new ExportMarks();
+  private final ExportedFollowers followers = new ExportedFollowers();
   private long changes;
 
   /** Reads and checks every file. */
@@ -112,7 +117,7 @@ public final class Import {
     sources.addAll(edgeSources);
     for (Path path : input.commits()) {
       String before = fingerprint.toString();
-      CommitFile file = new CommitFile(open("commits", path), reach, marks);
+      CommitFile file = new CommitFile(open("commits", path), reach, marks, followers);
       reruns.add(sources.size(), before, file);
       sources.add(file);
     }
@@ -135,6 +140,9 @@ public final class Import {
     }
     if (tables.stream().anyMatch(CsvTable::quotesLessThanHeader) || catalog.hasIdLikeNull()) {
       fingerprint.append("\nthird reading");
+    }
+    if (edges.mergesById()) {
+      fingerprint.append("\nfourth reading");
     }
     if (hasExport) {
       fingerprint.append("\nwithout marks");
@@ -224,19 +232,15 @@ public final class Import {
       Client client,
       FirstLook look,
       Http http,
-      Keyless keyless,
+      Keyless option,
       Consumer<String> report,
       Announcement done)
       throws IOException, InterruptedException {
     LegacyImports.adoptAll(client, report);
     Lookup graph = (label, ids) -> existing(client, label, ids);
     KeylessEdges keylessEdges = new KeylessEdges(edgeSources, edges);
-    ImportJob job =
-        new ImportJob(
-            client,
-            reruns,
-            identity(keylessEdges),
-            keylessEdges.isEmpty() ? Keyless.OVERWRITE : keyless);
+    Keyless keyless = keylessEdges.isEmpty() ? Keyless.OVERWRITE : option;
+    ImportJob job = new ImportJob(client, reruns, identity(keylessEdges), keyless);
     job.requireOpenGraph();
     // An edge that is loaded may have lost an end since.
     if (job.start() == null && (edges.skipsDangling() || !job.hasBegun())) {
@@ -245,13 +249,25 @@ public final class Import {
     }
     job.settle(edges.fingerprint(), look, report);
     Reruns.Start start = job.start();
+    String missing =
+        job.reliesOnLoadedRows() ? findMissing(client, job, keylessEdges, keyless) : null;
+    if (missing != null) {
+      job.noteMissing(missing);
+      report.accept("Starting over, since what an earlier run made of " + missing + " is gone");
+      if (!edges.skipsDangling()) {
+        findDanglingEdges(graph).forEach(report);
+      }
+    }
+    if (start == null && keyless != Keyless.ADD) {
+      keylessEdges.requireNoneAdded(client);
+    }
     if (job.hasBegun()) {
       report.accept("Going on where an earlier run stopped");
     } else if (start != null) {
       report.accept("Going on from " + start + ", where an earlier run was refused");
     } else {
       catalog.labels().forEach(label -> refuseTwins(graph, label));
-      if (job.keyless() == Keyless.REFUSE) {
+      if (keyless == Keyless.REFUSE) {
         keylessEdges.requireNew(client);
       }
     }
@@ -259,10 +275,11 @@ public final class Import {
     if (start == null) {
       passed.find(sources.stream().filter(source -> !edgeSources.contains(source)).toList());
     }
-    LoadRun run = job.begin(look);
+    LoadRun run = job.begin(look, followers.findExact(client, catalog.labels()));
     Progress progress = new Progress(changes, report);
     Loader loader = new Loader(client, http, run, progress);
     String tag = run.record().edgeTag();
+    List<?> exactFollowers = run.record().exactFollowers();
     for (int i = start == null ? 0 : start.source(); i < sources.size(); i++) {
       int source = i;
       boolean isKeyless = keylessEdges.areIn(sources.get(source));
@@ -274,16 +291,12 @@ public final class Import {
               loader.add(
                   isKeyless && !tag.isEmpty()
                       ? keylessEdges.tagged(batch, tag)
-                      : passed.replaceIn(batch),
-                  isKeyless && job.keyless() == Keyless.REFUSE
+                      : ExportedFollowers.stopping(passed.replaceIn(batch), exactFollowers),
+                  isKeyless && keyless == Keyless.REFUSE
                       ? keylessEdges.guardsFor(batch)
                       : Collections.emptySortedMap(),
                   onRefusal);
-      if (start != null && source == start.source()) {
-        start.file().readFrom(start.refusal().refusedLine(), out);
-      } else {
-        sources.get(source).read(out);
-      }
+      readFrom(start, source, out);
     }
     long revision = loader.finish();
     changes = progress.done() - loader.earlierChanges();
@@ -293,6 +306,61 @@ public final class Import {
               .formatted(loader.earlierChanges()));
     }
     job.end(run, done, revision, report);
+  }
+
+  private void readFrom(Reruns.@Nullable Start start, int source, Consumer<Batch> out)
+      throws IOException {
+    if (start != null && source == start.source()) {
+      start.file().readFrom(start.refusal().refusedLine(), out);
+    } else {
+      sources.get(source).read(out);
+    }
+  }
+
+  /** Where the first line is that earlier runs have loaded, and whose vertex or edge is gone. */
+  private @Nullable String findMissing(
+      Client client, ImportJob job, KeylessEdges keylessEdges, Keyless keyless) throws IOException {
+    LoadedRows loaded = new LoadedRows(client);
+    Reruns.Start start = job.start();
+    String tag = job.begun().map(LoadRecord::edgeTag).orElse("");
+    // An edge's key may be unknown, and one that was dangling then may not be so now.
+    Predicate<Source> isUnknown =
+        source ->
+            (edges.skipsDangling() && edgeSources.contains(source))
+                || (keyless == Keyless.ADD && start != null && keylessEdges.areIn(source));
+    if (start != null) {
+      for (Source source : sources.subList(0, start.source())) {
+        if (!isUnknown.test(source)) {
+          source.read(loaded::check);
+        }
+      }
+      long refused = start.refusal().refusedLine();
+      start
+          .file()
+          .read(batch -> {
+            if (batch.lineOf(0) < refused) {
+              loaded.check(batch.lineOf(Integer.MAX_VALUE) < refused ? batch : batch.upTo(refused));
+            }
+          });
+    }
+    AtomicLong left = new AtomicLong(job.begun().map(LoadRecord::batches).orElse(0L));
+    for (int i = start == null ? 0 : start.source(); i < sources.size() && left.get() >= 0; i++) {
+      Source source = sources.get(i);
+      boolean isTagged = !tag.isEmpty() && keylessEdges.areIn(source);
+      readFrom(
+          start,
+          i,
+          batch -> {
+            long turn = left.getAndDecrement();
+            if (turn > 0 && !isUnknown.test(source)) {
+              loaded.check(isTagged ? keylessEdges.tagged(batch, tag) : batch);
+            } else if (turn == 0 && job.hasBegun()) {
+              var _ = loaded.passOver(batch);
+            }
+          });
+    }
+    edges.numberAnew();
+    return loaded.firstMissing();
   }
 
   private ImportJob.Identity identity(KeylessEdges keylessEdges) {
@@ -308,6 +376,11 @@ public final class Import {
         edges.typesOfKeylessRows(),
         sources.stream().anyMatch(CsvSource.class::isInstance),
         hasExport);
+  }
+
+  /** Those of the vertices in the CSV files. */
+  Collection<String> labels() {
+    return catalog.labels();
   }
 
   List<String> findDanglingEdges(Lookup graph) throws IOException {

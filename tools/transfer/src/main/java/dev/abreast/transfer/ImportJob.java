@@ -1,12 +1,14 @@
 package dev.abreast.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.client.Client;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Job;
 import dev.abreast.model.JobStep;
+import dev.abreast.protocol.JobJson;
 import dev.abreast.protocol.RequestJson;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +49,15 @@ final class ImportJob {
   private final Reruns reruns;
   private final Identity input;
   private final List<LoadRecord> first;
-  private Import.Keyless keyless;
+  private final Import.Keyless keyless;
   private List<LoadRecord> existing;
   private Reruns.@Nullable Start start;
 
   /** Stands for the missing ends of edges, if the batches depend on them. */
   private String gaps = "";
+
+  /** Whether rows that an earlier run has loaded are gone. */
+  private boolean lacksRows;
 
   /** Whether the graph may hold a part of this export from an earlier run. */
   private boolean wasClosed;
@@ -71,14 +77,9 @@ final class ImportJob {
     return start;
   }
 
-  /** As the user has said, unless an earlier run has begun to add the edges. */
-  Import.Keyless keyless() {
-    return keyless;
-  }
-
   /** Whether an earlier run has applied batches that this one passes over. */
   boolean hasBegun() {
-    return earlier(existing).filter(own -> !own.isUnused()).isPresent();
+    return begun().isPresent();
   }
 
   boolean existsFor(String fingerprint) {
@@ -97,9 +98,7 @@ final class ImportJob {
     gaps = missingEnds;
     existing = Reruns.awaitOthers(client, wanted(null), this::canGoOn, report);
     start = reruns.findStart(existing);
-    if (earlier(existing).filter(own -> !own.edgeTag().isEmpty()).isPresent()) {
-      keyless = Import.Keyless.ADD;
-    }
+    requireSameOption();
     LoadRecord own = wanted(start);
     if (hasBegun()) {
       requireNotEmptied(earlier(existing).orElseThrow());
@@ -118,27 +117,77 @@ final class ImportJob {
     }
   }
 
-  /** The user may have cleared the graph to start afresh, or clients may have used up its rows. */
-  private static void requireNotEmptied(LoadRecord earlier) {
-    if (earlier.job().wasEmptied()) {
-      JobStep goOn = new JobStep.Edit(earlier.name(), null, earlier.batches(), Map.of());
+  private void requireSameOption() {
+    if (!recordsToGoOnFrom().stream().allMatch(record -> record.allows(keyless))) {
       throw new IllegalArgumentException(
-          """
-          an earlier run has loaded a part of these files, and every vertex of the graph has been deleted since. To load them from the start, first run:
-            %s
-          To go on where that run stopped, first run:
-            abreast commit '%s'\
-          """
-              .formatted(
-                  LoadRecord.commandToAbandon(List.of(earlier)),
-                  new String(
-                      RequestJson.encodeCommit(Commit.of().withJobSteps(List.of(goOn))), UTF_8)));
+          "an earlier run has begun to load these files with another choice among --add-edges, --overwrite-edges and neither. Go on with that option. Or mend the edges that it has added or overwritten, and first run:%n  %s"
+              .formatted(LoadRecord.commandToAbandon(recordsToGoOnFrom())));
     }
   }
 
+  /** That of an interrupted run, and that of the refusal from which it or this one goes on. */
+  private List<LoadRecord> recordsToGoOnFrom() {
+    return Stream.concat(
+            earlier(existing).stream(), Stream.ofNullable(start).map(Reruns.Start::refusal))
+        .toList();
+  }
+
+  /** The record of an interrupted run, if this one passes over some of its batches. */
+  Optional<LoadRecord> begun() {
+    return earlier(existing).filter(own -> !own.isUnused());
+  }
+
+  /** Whether this run passes over rows, which must then still be in the graph. */
+  boolean reliesOnLoadedRows() {
+    return (hasBegun() || start != null) && !begunOrRefused().mayLackRows();
+  }
+
+  private LoadRecord begunOrRefused() {
+    return begun().orElseGet(() -> requireNonNull(start).refusal());
+  }
+
+  /**
+   * Hears that the vertex or edge of a loaded line is gone. Input that is safe to repeat then
+   * starts over, and for any other this throws.
+   */
+  void noteMissing(String line) {
+    LoadRecord earlier = begunOrRefused();
+    if (!earlier.findIn(LoadRecord.readAll(client)).equals(Optional.of(earlier))) {
+      throw LoadRun.lost(); // A later line of that run may have deleted it.
+    }
+    if (start != null || !earlier.isRepeatable() || !wanted(null).isRepeatable()) {
+      throw askWhetherToGoOn(earlier, "what it made of " + line + " has been deleted since");
+    }
+    lacksRows = true;
+  }
+
+  private void requireNotEmptied(LoadRecord earlier) {
+    if (earlier.job().wasEmptied()) {
+      throw askWhetherToGoOn(earlier, "every vertex of the graph has been deleted since");
+    }
+  }
+
+  /** The user may have deleted rows to start afresh, or clients may have used them up. */
+  private IllegalArgumentException askWhetherToGoOn(LoadRecord earlier, String cause) {
+    var word = JobJson.stateOf(Map.of(LoadRecord.MAY_LACK_ROWS, true));
+    JobStep goOn = new JobStep.Edit(earlier.name(), null, earlier.batches(), word);
+    return new IllegalArgumentException(
+        """
+        an earlier run has loaded a part of these files, and %s. To load them from the start, first run:
+          %s
+        To go on where that run stopped, first run:
+          abreast commit '%s'\
+        """
+            .formatted(
+                cause,
+                LoadRecord.commandToAbandon(recordsToGoOnFrom()),
+                new String(
+                    RequestJson.encodeCommit(Commit.of().withJobSteps(List.of(goOn))), UTF_8)));
+  }
+
   /** Takes the job, and stops or marks those of other imports that this one bears on. */
-  LoadRun begin(FirstLook look) {
-    LoadRecord own = wanted(start);
+  LoadRun begin(FirstLook look, List<String> exactFollowers) {
+    LoadRecord own = wanted(start).with(Map.of(LoadRecord.EXACT_FOLLOWERS, exactFollowers));
     boolean goesOn = canGoOn(existing);
     List<JobStep> steps = new ArrayList<>();
     if (!own.isRepeatable() && !goesOn) {
@@ -204,7 +253,10 @@ final class ImportJob {
                   run.record().id(),
                   Map.of(LoadRecord.OVERTAKEN, true, LoadRecord.INPUT, shownFiles())));
       steps.add(
-          left.with(Collections.singletonMap(LoadRecord.NOTE, loaded)).closingGraph(closes).put());
+          left.with(Collections.singletonMap(LoadRecord.NOTE, loaded))
+              .with(Map.of(LoadRecord.KEYLESS, keyless.name()))
+              .closingGraph(closes)
+              .put());
     }
     run.end(steps);
     return hasKeyless && !mustGoOn && keyless == Import.Keyless.REFUSE
@@ -244,9 +296,11 @@ final class ImportJob {
     if (keyless == Import.Keyless.ADD) {
       files.addAll(input.keylessFiles());
       reach.addAll(input.keylessTypes());
-      state.put(LoadRecord.EDGE_TAG, KeylessEdges.newTag());
+      state.put(LoadRecord.EDGE_TAG, AddedEdges.newTag());
     }
-    state.putAll(Map.of(LoadRecord.FILES, files, LoadRecord.REACH, reach));
+    state.putAll(
+        Map.of(
+            LoadRecord.FILES, files, LoadRecord.REACH, reach, LoadRecord.KEYLESS, keyless.name()));
     String work = input.fingerprint() + (from == null ? gaps : " after " + from.refusal().id());
     return LoadRecord.of(LoadRecord.idOf(work), state).closingGraph(input.hasExport());
   }
@@ -272,7 +326,7 @@ final class ImportJob {
     if (!own.isRepeatable()) {
       return !(countsCsv && own.hasOldCount());
     }
-    if (own.hasOldCount() || own.job().wasEmptied()) {
+    if (own.hasOldCount() || own.job().wasEmptied() || lacksRows) {
       return false;
     }
     // A run that starts over meets its own edges with no key.

@@ -14,12 +14,12 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Pattern;
 
@@ -30,8 +30,6 @@ import java.util.regex.Pattern;
 final class KeylessEdges {
   /** The key of a parallel edge whose row has none. A row's own key may look the same. */
   private static final Pattern NUMBER = Pattern.compile("#\\d{1,18}");
-
-  private static final int TAG_CHARS = 12;
 
   private final EdgeCensus census;
   private final List<CsvSource> sources;
@@ -58,6 +56,30 @@ final class KeylessEdges {
     return new IllegalArgumentException(
         "%s: this row has no key, and the graph already has an edge with its ends and type, so %s. If the rows repeat or correct such edges, pass --overwrite-edges. If they are further edges, pass --add-edges"
             .formatted(row, isLoading ? "only rows before it may be loaded" : "nothing is loaded"));
+  }
+
+  /** Throws if the graph has one of the {@link AddedEdges} between the ends of any row. */
+  void requireNoneAdded(Client client) throws IOException {
+    if (types.stream().noneMatch(type -> AddedEdges.mayExist(client, type))) {
+      return;
+    }
+    for (CsvSource source : sources) {
+      source.read(batch -> AddedEdges.requireNone(client, firstRowsIn(batch), batch));
+    }
+    census.numberAnew();
+  }
+
+  /** The lines of the rows that are not numbered as parallel to an earlier one. */
+  private Map<EdgeId, Long> firstRowsIn(Batch batch) {
+    Map<EdgeId, Long> lines = new LinkedHashMap<>();
+    List<Change> changes = batch.commit().changes();
+    for (int i = 0; i < changes.size(); i++) {
+      EdgeId edge = ((Change.Link) changes.get(i)).edge();
+      if (edge.key().isEmpty() && hasNoKey(edge)) {
+        lines.putIfAbsent(edge, batch.lineOf(i));
+      }
+    }
+    return lines;
   }
 
   /**
@@ -108,11 +130,6 @@ final class KeylessEdges {
       }
     }
     return guards;
-  }
-
-  /** What begins the keys of the edges that one import adds, and those of no other. */
-  static String newTag() {
-    return "#" + UUID.randomUUID().toString().replace("-", "").substring(0, TAG_CHARS) + "-";
   }
 
   /** The batch with a tag before the key of each such edge, which makes it a further one. */

@@ -34,6 +34,9 @@ record LoadRecord(Job job) {
   static final String OVERTAKEN = "overtaken";
   static final String NOTE = "note";
   static final String EDGE_TAG = "edge_tag";
+  static final String KEYLESS = "keyless";
+  static final String EXACT_FOLLOWERS = "exact_followers";
+  static final String MAY_LACK_ROWS = "may_lack_rows";
   static final String OLD_COUNT = "old_count";
   static final String RECEIPTS = "receipts";
 
@@ -107,6 +110,27 @@ record LoadRecord(Job job) {
   /** What begins the keys of the edges that it adds, or nothing if it adds none. */
   String edgeTag() {
     return text(EDGE_TAG);
+  }
+
+  /**
+   * Whether a run with this option may pass over the rows that are loaded. One with no option has
+   * met no edge so far, so any may follow it. Releases before 0.12.0 kept only the tag.
+   */
+  boolean allows(Import.Keyless keyless) {
+    if (text(KEYLESS).isEmpty()) {
+      return wasRefused() || edgeTag().isEmpty() != (keyless == Import.Keyless.ADD);
+    }
+    return List.of(Import.Keyless.REFUSE.name(), keyless.name()).contains(text(KEYLESS));
+  }
+
+  /** As {@link ExportedFollowers#findExact} gave them. */
+  List<?> exactFollowers() {
+    return list(EXACT_FOLLOWERS);
+  }
+
+  /** Whether the user has said to go on, though rows that were loaded are gone. */
+  boolean mayLackRows() {
+    return value(MAY_LACK_ROWS) != null;
   }
 
   /** Those that it came with from {@link LegacyImports}. */

@@ -66,13 +66,20 @@ final class LoadRun {
     return run;
   }
 
-  /** Takes the place and the edges' tag from the earlier runs, and all else from this one. */
+  /**
+   * Takes the place, the edges' tag and the exact followers from the earlier runs, and all else
+   * from this one.
+   */
   private void resume(LoadRecord found) {
     Map<String, @Nullable Object> kept = JobJson.valuesOf(found.job());
     kept.keySet()
         .retainAll(
             List.of(
-                LoadRecord.PART, LoadRecord.FINISHED, LoadRecord.RECEIPTS, LoadRecord.EDGE_TAG));
+                LoadRecord.PART,
+                LoadRecord.FINISHED,
+                LoadRecord.RECEIPTS,
+                LoadRecord.EDGE_TAG,
+                LoadRecord.EXACT_FOLLOWERS));
     held =
         held.with(kept)
             .at(held.job().token(), found.batches())

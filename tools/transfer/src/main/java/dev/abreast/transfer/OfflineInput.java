@@ -38,6 +38,7 @@ final class OfflineInput {
   private final Import tables;
   private final List<CommitFile> files = new ArrayList<>();
   private final ExportMarks marks = new ExportMarks();
+  private final ExportedFollowers followers = new ExportedFollowers();
   private volatile @Nullable Rest rest;
 
   /** Checks the CSV files. */
@@ -47,7 +48,8 @@ final class OfflineInput {
     this.pool = pool;
     this.bars = bars;
     for (Path path : input.commits()) {
-      files.add(new CommitFile(new TextFile(path, new FileBytes(path)), new Reach(), marks));
+      files.add(
+          new CommitFile(new TextFile(path, new FileBytes(path)), new Reach(), marks, followers));
     }
     tables =
         new Import(
@@ -72,6 +74,10 @@ final class OfflineInput {
       files.get(file).describe().forEach(summary);
     }
     marks.requireEnded();
+    if (followers.areMerged(tables.labels())) {
+      throw new IllegalArgumentException(
+          "an export holds a follower's copy of a database, and other files would be merged into that copy. Import only the newest export");
+    }
   }
 
   private void readTables() throws IOException {
@@ -121,6 +127,7 @@ final class OfflineInput {
       } else {
         restLine = Math.min(restLine, line.number());
         file.checkLimits(line);
+        followers.add(line.commit());
       }
     }
     var batch = new Batch(new Commit(List.of(), changes), numbers, file.file()::at);

@@ -3,6 +3,7 @@ package dev.abreast.transfer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -87,6 +88,19 @@ class CompressionTest {
           .isThrownBy(() -> read("a.zip", file))
           .withMessageContaining("damaged");
     }
+  }
+
+  @Test
+  void aFileCountsWhateverBytesItsFoldersNameHas() throws IOException {
+    var two = new ByteArrayOutputStream();
+    try (var zip = new ZipArchiveOutputStream(two)) {
+      zip.setUseLanguageEncodingFlag(false);
+      for (String name : new String[] {"Bergen/a.csv", "Ålesund/a.csv"}) {
+        zip.putArchiveEntry(new ZipArchiveEntry(name));
+        zip.closeArchiveEntry();
+      }
+    }
+    assertThatThrownBy(() -> read("a.zip", two.toByteArray())).hasMessageContaining("2 files");
   }
 
   @Test

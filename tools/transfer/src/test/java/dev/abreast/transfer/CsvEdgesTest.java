@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which edges the rows of a table make. */
 class CsvEdgesTest extends WithFiles {
@@ -30,6 +32,18 @@ class CsvEdgesTest extends WithFiles {
     addVertices("A", "id\n1\n2");
     addEdges("PAID", "id,from,to\n71,1,2\n72,1,2");
     assertThat(loaded()).contains("'71'],'set':{'id':71}", "'72'],'set':{'id':72}");
+    mergeParallel = true;
+    assertThat(loaded()).contains("'71'],'set':{'id':71}", "'72'],'set':{'id':72}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"site_id,staff_id,ward_id", "site_id,staff_id,to_ward"})
+  void theFirstColumnsAreNotTakenForTheEndsIfAnotherNamesALabel(String header) throws IOException {
+    for (String label : List.of("Site", "Staff", "Ward")) {
+      addVertices(label, "id\n1");
+    }
+    addEdges("WORKS", header + "\n1,1,1");
+    assertRefused("staff_id", ":START_ID");
   }
 
   @Test
