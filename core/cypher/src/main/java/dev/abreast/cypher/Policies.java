@@ -130,7 +130,8 @@ public final class Policies {
   /** Those among some definitions. Two for one label or type must both hold. */
   public static Policies among(Collection<Definition> definitions) {
     Policies visible = among(definitions, Definition.Policy::visible);
-    WriteRules rules = WriteRules.of(among(definitions, Definition.Policy::writeCondition));
+    WriteRules rules =
+        WriteRules.of(among(definitions, Definition.Policy::writeCondition), visible);
     return new Policies(visible.labels, visible.types, true, rules);
   }
 

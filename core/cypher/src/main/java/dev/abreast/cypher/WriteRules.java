@@ -1,5 +1,9 @@
 package dev.abreast.cypher;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.ast.Expr;
+import dev.abreast.cypher.ast.Parts;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Member;
@@ -19,25 +23,52 @@ public final class WriteRules {
   /** The leader doesn't run it, but whatever only reads a commit can parse it. */
   private static final String TEXT = "RETURN 1";
 
+  /** The statement's parameter for {@link Sent#visible}. Releases before 0.12.0 ignore it. */
+  private static final String VISIBLE = "visible";
+
   private final Policies conditions;
+  private final Policies visible;
 
   /** Most sets of definitions are never written under, so it is found when first needed. */
   private volatile @Nullable Checked checked;
 
   /** The conditions as they are sent, and the claims that they read. */
-  private record Checked(Policies conditions, Set<String> claims) {}
+  private record Checked(Policies conditions, Policies visible, Set<String> claims) {}
 
-  private WriteRules(Policies conditions) {
+  /** The conditions in a {@link #check}, as they are encoded there. */
+  public record Sent(String ofWritable, @Nullable String ofVisible) {
+    public static Sent in(Member statement) {
+      return new Sent(
+          requireNonNull(Policies.parameterOf(statement)),
+          (String) statement.params().get(VISIBLE));
+    }
+
+    public Policies writable() {
+      return Policies.decode(ofWritable).policies();
+    }
+
+    /** Those that follow edges, of the labels whose writes have another condition than true. */
+    public Policies visible() {
+      return ofVisible == null ? Policies.NONE : Policies.decode(ofVisible).policies();
+    }
+
+    public int length() {
+      return ofWritable.length() + (ofVisible == null ? 0 : ofVisible.length());
+    }
+  }
+
+  private WriteRules(Policies conditions, Policies visible) {
+    this.visible = visible;
     this.conditions = conditions;
   }
 
   /** Null if these conditions allow every write. */
-  static @Nullable WriteRules of(Policies conditions) {
+  static @Nullable WriteRules of(Policies conditions, Policies visible) {
     return Stream.concat(
                 conditions.labels().values().stream(), conditions.types().values().stream())
             .allMatch(Definition.Policy.PUBLIC::equals)
         ? null
-        : new WriteRules(conditions);
+        : new WriteRules(conditions, visible);
   }
 
   /**
@@ -47,6 +78,9 @@ public final class WriteRules {
     Map<String, @Nullable Object> params = new LinkedHashMap<>();
     Checked sent = checked();
     sent.claims.forEach(name -> params.put(name, claim.apply(name)));
+    if (!sent.visible.isEmpty()) {
+      params.put(VISIBLE, sent.visible.parameter(Policies.Use.WRITE_CHECK));
+    }
     return sent.conditions.applyTo(new Member(TEXT, params), Policies.Use.WRITE_CHECK);
   }
 
@@ -58,10 +92,33 @@ public final class WriteRules {
           new Policies(
               soundOf(conditions.labels(), false, claims),
               soundOf(conditions.types(), true, claims));
-      known = new Checked(sound, claims);
+      known = new Checked(sound, new Policies(soundOf(owning(), false, claims), Map.of()), claims);
       checked = known;
     }
     return known;
+  }
+
+  /** A vertex that a console can't write may still be its own, by the edges that let it see. */
+  private Map<String, String> owning() {
+    Map<String, String> owning = new LinkedHashMap<>(visible.labels());
+    owning
+        .entrySet()
+        .removeIf(each -> {
+          String writable = conditions.labels().get(each.getKey());
+          return Definition.Policy.PUBLIC.equals(writable)
+              || each.getValue().equals(writable)
+              || !hasPatterns(each.getValue());
+        });
+    return owning;
+  }
+
+  private static boolean hasPatterns(String condition) {
+    try {
+      return Parts.of(Policies.parse(condition, false).shape())
+          .anyMatch(Expr.Subquery.class::isInstance);
+    } catch (AbreastException _) {
+      return false;
+    }
   }
 
   /** An earlier release may have stored a condition that this one refuses. It allows nothing. */
@@ -81,7 +138,9 @@ public final class WriteRules {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof WriteRules that && conditions.equals(that.conditions);
+    return other instanceof WriteRules that
+        && conditions.equals(that.conditions)
+        && visible.equals(that.visible);
   }
 
   @Override

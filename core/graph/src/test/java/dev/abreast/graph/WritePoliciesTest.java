@@ -200,7 +200,8 @@ final class WritePoliciesTest {
           CREATE (:Bot {id: 'ann'})-[:OWNS]->(:Crew {id: 1})<-[:OWNS]-(:Bot {id: 'bo'}) @
           MATCH (t:Team {id: 3}) CREATE (:Bot {id: 'ann'})-[:OWNS]->(t) @ OWNS
           MATCH (t:Team {id: 3}) CREATE (:Crew {id: 3})<-[:OWNS]-(:Bot {id: 'ann'})-[:OWNS]->(t) @ OWNS
-          CREATE (:Bot {id: 'ann'})-[:OWNS]->(:Crew {id: 1, parent: 7}), (:Crew {id: 2, parent: 7}) @ Crew
+          CREATE (:Bot {id: 'ann'})-[:OWNS]->(:Crew {id: 1, parent: 7}), (:Crew {id: 2, parent: 7}) @
+          CREATE (:Bot {id: 'ann'})-[:OWNS]->(:Crew {id: 1, parent: 7}), (:Crew {id: 2, parent: 8}) @ Crew
           MATCH (u:User {id: 'ann'}) CREATE (u)-[:IN {role: 'admin'}]->(:Team {id: 4}), (:Job {team: 4}) @
           MATCH (u:User {id: 'ann'}) CREATE (u)-[:SEES]->(:Folder)<-[:AT]-(:Folder) @
           MATCH (f:Folder {id: 1}) CREATE (f)<-[:AT]-(:Folder)<-[:AT]-(:Folder) SET f.n = 1 @

@@ -294,6 +294,22 @@ public interface Data {
     throw new UnsupportedOperationException("only the newest edition reads the earlier graph");
   }
 
+  /** A graph that takes changes on trial. The commit makes none of them. */
+  interface Sketch {
+    /** Applies a plain change, whose ends must be there. */
+    void apply(Change change);
+
+    /** Has the data give this graph while some reads run. The commit depends on those too. */
+    <T> T read(Supplier<T> reads);
+  }
+
+  /**
+   * One that starts as the graph that the data give now, which must not change while it is used.
+   */
+  default Sketch sketch() {
+    throw new UnsupportedOperationException("only the newest edition tries changes out");
+  }
+
   /** The vertex that the last change has created. */
   default Vertex created(VertexId id) {
     return requireNonNull(find(id));

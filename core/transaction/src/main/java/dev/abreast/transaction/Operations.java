@@ -70,9 +70,11 @@ final class Operations {
       return !run.transaction.hasChanges()
           || run.earlierPolicies().held((Entity) requireNonNull(arguments[0].eval(run, row)));
     }
-    if (function == ScalarFunction.HAS_NEW_VERTEX) {
-      Object part = arguments[0].eval(run, row);
-      return run.transaction.readEarlier(before -> before.reader.lacksVertexOf(part));
+    if (function == ScalarFunction.HAS_PENDING) {
+      return requireNonNull(run.transaction.step).hasPending(arguments[0].eval(run, row));
+    }
+    if (function == ScalarFunction.LEADS_ON) {
+      return requireNonNull(run.transaction.step).leadsOn(arguments[0].eval(run, row));
     }
     @Nullable Object[] values = new Object[arguments.length];
     for (int i = 0; i < values.length; i++) {

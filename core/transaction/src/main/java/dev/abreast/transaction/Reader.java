@@ -73,10 +73,8 @@ final class Reader implements GraphReader {
     boolean includeIndex;
   }
 
-  /** An element that a condition is asked about, with properties that the data don't give it. */
-  private record Proposal(Entity element, Map<String, Object> properties) {}
-
-  private @Nullable Proposal proposal;
+  /** An element that a condition is asked about, with values that the data don't give it. */
+  private @Nullable Written proposal;
 
   Reader(Data data, Budget budget, Edition edition) {
     this.data = data;
@@ -89,9 +87,9 @@ final class Reader implements GraphReader {
     lives.clear();
   }
 
-  /** Has this very object read as if it had these properties, until the next is proposed. */
-  void propose(Entity element, Map<String, Object> properties) {
-    proposal = new Proposal(element, properties);
+  /** Has this very object read as if it had these properties and labels. */
+  void propose(Written written) {
+    proposal = written;
   }
 
   /** No listing has such an edge. */
@@ -101,7 +99,7 @@ final class Reader implements GraphReader {
 
   @SuppressWarnings("ReferenceEquality") // A pattern that finds the same element reads the data.
   private @Nullable Map<String, Object> proposedFor(Entity entity) {
-    return proposal != null && proposal.element == entity ? proposal.properties : null;
+    return proposal != null && proposal.element() == entity ? proposal.properties() : null;
   }
 
   /** Notes that the statement has created an edge, which is not the one that had its id before. */
@@ -128,16 +126,6 @@ final class Reader implements GraphReader {
     budget.charge(STEPS_PER_LISTED);
     Object key = asId(id);
     return key == null ? null : data.find(new VertexId(label, key));
-  }
-
-  /** Whether the data lack a vertex, or an end of an edge or of any in a list. */
-  boolean lacksVertexOf(@Nullable Object part) {
-    return switch (part) {
-      case Vertex vertex -> find(vertex.id().label(), vertex.id().id()) == null;
-      case Edge edge -> lacksVertexOf(edge.from()) || lacksVertexOf(edge.to());
-      case List<?> edges -> edges.stream().anyMatch(this::lacksVertexOf);
-      case null, default -> false;
-    };
   }
 
   @Nullable Edge find(EdgeId id) {
@@ -215,6 +203,9 @@ final class Reader implements GraphReader {
   public List<String> otherLabels(VertexHandle vertex) {
     if (isDeleted(vertex)) {
       return List.of();
+    }
+    if (proposedFor((Vertex) vertex) != null) {
+      return requireNonNull(proposal).otherLabels();
     }
     budget.charge(data.stepsForOtherLabels((Vertex) vertex));
     List<String> labels = data.otherLabels((Vertex) vertex);

@@ -190,7 +190,7 @@ final class Risks {
       case Expr.HasLabel(var subject, _) -> elements.contains(subject);
       case Expr.Call(var function, var arguments) ->
           switch (function) {
-            case RANDOM_UUID, PATH_OF, HAS_TYPE, HELD_BEFORE, HAS_NEW_VERTEX -> true;
+            case RANDOM_UUID, PATH_OF, HAS_TYPE, HELD_BEFORE, HAS_PENDING, LEADS_ON -> true;
             case SIZE, IS_EMPTY, HEAD, LAST -> isList(arguments.getFirst());
             case KEYS, PROPERTIES, MERGE, LABELS, TYPE, ID, ELEMENT_ID ->
                 elements.contains(arguments.getFirst());

@@ -59,6 +59,9 @@ public final class Transaction {
   boolean hasTriedRival;
   boolean hasGivenUpRace;
 
+  /** Null unless it is lent for a step of a {@link WriteOrder}. */
+  @Nullable Step step;
+
   private boolean usesSearchedForms;
   private boolean wantsSearchedForms;
 
@@ -147,12 +150,19 @@ public final class Transaction {
   /** Lends out one that reads the graph as it was before this commit, within the same budget. */
   <T> T readEarlier(Function<Transaction, T> reads) {
     if (earlier == null) {
-      earlier = new Transaction(data, budget, newStem, clockMillis, newUuid, edition);
-      earlier.racing = racing;
-      earlier.reader.onWanted = reader.onWanted;
+      earlier = lend(null);
     }
     Transaction lent = earlier;
     return data.withoutChanges(() -> reads.apply(lent));
+  }
+
+  /** One with the same budget that has read nothing yet, and so may read any graph of the data. */
+  Transaction lend(@Nullable Step forStep) {
+    var lent = new Transaction(data, budget, newStem, clockMillis, newUuid, edition);
+    lent.racing = racing;
+    lent.reader.onWanted = reader.onWanted;
+    lent.step = forStep;
+    return lent;
   }
 
   void followIndexes(Program program, Consumer<Data.Index> indexes) {

@@ -2,28 +2,23 @@ package dev.abreast.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.cypher.Policies;
-import dev.abreast.cypher.check.PolicyPatterns;
-import dev.abreast.cypher.syntax.Literals;
 import dev.abreast.cypher.value.Entity;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
-import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Data.Edge;
 import dev.abreast.transaction.Data.Vertex;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,19 +29,10 @@ import org.jspecify.annotations.Nullable;
  * query does, so the commit depends on what they read, and pays for it.
  *
  * <p>Where a condition follows edges, a new edge can give a vertex to another owner. So each end of
- * an edge that the commit links must still pass such a condition, if it did before. An edge can
- * also grant the very right that its own condition asks for. So one between two vertices that were
- * there before must pass in the earlier graph too, with the properties that the commit gives it. So
- * must a stored vertex whose condition is circular. What is new must pass such a condition in its
- * {@linkplain WriteConditions#grounded grounded form} too.
- *
- * <p>Sharing a vertex and then leaving it hands it over as well. That takes an edge type whose own
- * condition allows it.
+ * an edge that the commit links must still pass such a condition, if it did before. {@link
+ * Handovers} deals with deleted edges, and {@link WriteOrder} with what could vouch for itself.
  */
 final class WriteCheck {
-  private static final String HANDOVER =
-      ", since only an edge whose type has a writable condition can leave a vertex to others";
-
   private final WriteConditions rules;
   private final Map<String, @Nullable Object> claims;
   private final Budget budget;
@@ -58,25 +44,20 @@ final class WriteCheck {
   /** The vertices that the commit leaves with no label that has a policy. */
   private final Set<VertexId> undeclared = new HashSet<>();
 
-  /** The ends of the deleted edges of {@linkplain WriteConditions#openTypes open types}. */
-  private final Set<VertexId> unlinkedEnds = new LinkedHashSet<>();
+  /** The ends of the linked edges, and the rules that each now fails. */
+  private final Map<VertexId, List<Rule>> failedByEnd = new LinkedHashMap<>();
 
-  /** The ends of those and of the linked edges, and the labels whose conditions each now fails. */
-  private final Map<VertexId, List<String>> failedByEnd = new LinkedHashMap<>();
+  /** What the commit leaves, with each rule by which it reads another element. */
+  private final Map<Entity, List<Rule>> reading = new LinkedHashMap<>();
 
-  /** The written elements that could vouch for themselves, as the commit leaves them. */
-  private final List<Written> vouching = new ArrayList<>();
-
-  /** Those of them that are new vertices, or edges at one. */
-  private final List<Written> created = new ArrayList<>();
-
-  /** An element, and one of its labels or its type. */
-  private record Written(Entity element, String name, Map<String, Object> properties) {}
+  private final Cycles cycles = new Cycles();
+  private final Handovers handovers;
 
   WriteCheck(Member statement, Budget budget) {
     this.budget = budget;
     claims = statement.params();
-    rules = WriteConditions.of(requireNonNull(Policies.parameterOf(statement)));
+    rules = WriteConditions.of(statement);
+    handovers = new Handovers(rules, budget);
   }
 
   /** The conditions that would use an index. */
@@ -93,19 +74,24 @@ final class WriteCheck {
         note(id, deleted);
       }
       case Change.Link(EdgeId id, _)
-          when rules.types.containsKey(id.type()) || !rules.withPatterns.isEmpty() ->
+          when rules.types.containsKey(id.type()) || rules.hasLabelWithPatterns ->
           note(id, edges);
-      case Change.Unlink(EdgePattern pattern) when rules.types.containsKey(pattern.type()) ->
-          matches(pattern, reader).forEach(id -> note(id, edges));
-      case Change.Unlink(EdgePattern pattern) when rules.openTypes.contains(pattern.type()) ->
-          matches(pattern, reader).forEach(this::noteUnlinked);
+      case Change.Unlink(EdgePattern pattern) -> noteUnlinked(pattern, reader);
       default -> {}
     }
   }
 
-  private void noteUnlinked(EdgeId id) {
-    note(id.from(), unlinkedEnds);
-    note(id.to(), unlinkedEnds);
+  private void noteUnlinked(EdgePattern pattern, Reader reader) {
+    boolean hasRule = rules.types.containsKey(pattern.type());
+    boolean isOpen = rules.openTypes.contains(pattern.type());
+    for (EdgeId id : hasRule || isOpen ? matches(pattern, reader) : List.<EdgeId>of()) {
+      if (hasRule) {
+        note(id, edges);
+      }
+      if (isOpen) {
+        handovers.noteUnlinked(id);
+      }
+    }
   }
 
   private <T> void note(T id, Set<T> touched) {
@@ -142,207 +128,134 @@ final class WriteCheck {
    *
    * @throws AbreastException {@code forbidden}, which names only a label or a type
    */
-  void run(Transaction after) {
-    if (vertices.isEmpty() && edges.isEmpty() && unlinkedEnds.isEmpty()) {
+  void run(Transaction transaction) {
+    if (vertices.isEmpty() && edges.isEmpty() && handovers.isEmpty()) {
       return;
     }
     if (!deleted.isEmpty() && !rules.openTypes.isEmpty()) {
-      after.readEarlier(before -> {
-        deleted.forEach(id -> noteOpenEdgesOf(id, before.reader));
-        return true;
-      });
+      readEarlier(transaction, before -> deleted.forEach(id -> noteOpenEdgesOf(id, before)));
     }
-    var later = new Pass(after, false);
-    later.testAll();
-    after.readEarlier(before -> {
-      rules.indexed.forEach(condition -> before.followIndexes(condition, _ -> {}));
-      new Pass(before, true).testAll();
+    testAfter(new Judge(transaction, claims));
+    readEarlier(transaction, this::testBefore);
+    Set<Rule> circular = cycles.circular(budget);
+    reading.replaceAll((_, own) -> own.stream().filter(circular::contains).toList());
+    reading.values().removeIf(List::isEmpty);
+    if (!reading.isEmpty()) {
+      new WriteOrder(transaction, claims, reading).require();
+    }
+  }
+
+  private void readEarlier(Transaction transaction, Consumer<Judge> reads) {
+    transaction.readEarlier(before -> {
+      reads.accept(new Judge(before, claims));
       return true;
     });
-    created.forEach(later::requireGrounded);
   }
 
-  private void noteOpenEdgesOf(VertexId id, Reader reader) {
-    Vertex vertex = find(id, reader);
+  private void noteOpenEdgesOf(VertexId id, Judge before) {
+    Vertex vertex = before.find(id);
     if (vertex != null) {
       for (String type : rules.openTypes) {
-        edgesOf(vertex, type, reader).forEach(edge -> noteUnlinked(edge.id()));
+        before.edgesOf(vertex, type).forEach(edge -> handovers.noteUnlinked(edge.id()));
       }
     }
   }
 
-  private static Stream<Edge> edgesOf(Vertex vertex, @Nullable String type, Reader reader) {
-    return Stream.of(true, false)
-        .flatMap(outgoing -> reader.edges(vertex, type, outgoing).stream());
+  private void testAfter(Judge after) {
+    List<Vertex> left = vertices.stream().map(after::find).filter(Objects::nonNull).toList();
+    Map<Vertex, List<String>> labels = new LinkedHashMap<>();
+    for (Vertex vertex : left) {
+      List<String> own = after.labelsOf(vertex);
+      if (own.stream().noneMatch(rules.declared::contains)) {
+        note(vertex.id(), undeclared);
+      }
+      test(vertex, own, after);
+      if (rules.hasLabelWithPatterns) {
+        labels.put(vertex, own);
+      }
+    }
+    for (EdgeId id : edges) {
+      Edge edge = after.reader.find(id);
+      if (edge != null) {
+        test(edge, after);
+        noteReading(edge, Stream.ofNullable(rules.types.get(edge.type())), List.of());
+        noteEnd(edge.from(), after);
+        noteEnd(edge.to(), after);
+      }
+    }
+    labels.forEach((vertex, own) -> noteReading(vertex, rulesOf(own), own));
+    handovers.findLosses(after);
   }
 
-  /** The tests on one of the two graphs. */
-  private final class Pass {
-    private final Transaction transaction;
-    private final Reader reader;
-    private final boolean isBefore;
-    private final Map<Program, Run> runs = new HashMap<>();
-
-    Pass(Transaction transaction, boolean isBefore) {
-      this.transaction = transaction;
-      this.isBefore = isBefore;
-      reader = transaction.reader;
-    }
-
-    void testAll() {
-      for (VertexId id : vertices) {
-        Vertex vertex = find(id, reader);
-        if (vertex != null) {
-          test(vertex);
-        }
-      }
-      for (EdgeId id : edges) {
-        Edge edge = reader.find(id);
-        if (edge != null) {
-          test(edge);
-          noteLinked(edge);
-          noteEnd(edge.from(), _ -> true);
-          noteEnd(edge.to(), _ -> true);
-        }
-      }
-      if (isBefore) {
-        failedByEnd.forEach(this::requireFailedBefore);
-        vouching.forEach(this::requireAllowedBefore);
-      } else {
-        for (VertexId id : unlinkedEnds) {
-          Vertex end = find(id, reader);
-          if (end != null) {
-            noteEnd(end, label -> isStillLinked(end, label));
-          }
+  private void testBefore(Judge before) {
+    for (VertexId id : vertices) {
+      Vertex vertex = before.find(id);
+      if (vertex != null) {
+        List<String> labels = before.labelsOf(vertex);
+        test(vertex, labels, before);
+        reading.getOrDefault(vertex, List.of()).forEach(rule -> cycles.note(rule, labels));
+        if (!rules.types.isEmpty() && deleted.contains(id)) {
+          before.edgesOf(vertex, null).forEach(edge -> test(edge, before));
         }
       }
     }
-
-    /** Whether it has an edge by which a condition could give it to someone else. */
-    private boolean isStillLinked(Vertex end, String label) {
-      PolicyPatterns patterns = requireNonNull(rules.withPatterns.get(label));
-      return edgesOf(end, null, reader).anyMatch(edge -> patterns.follows(edge.type()));
-    }
-
-    private void noteLinked(Edge edge) {
-      if (rules.typesWithPatterns.containsKey(edge.type())) {
-        noteVouching(edge, edge.type());
+    for (EdgeId id : edges) {
+      Edge edge = before.reader.find(id);
+      if (edge != null) {
+        test(edge, before);
       }
     }
-
-    private void noteVouching(Entity element, String name) {
-      if (!isBefore) {
-        budget.take(HeapBytes.TRACKED);
-        vouching.add(new Written(element, name, reader.properties(element)));
+    handovers.requireNone(before);
+    // No change names such an end itself, so it was there before, with the same labels.
+    failedByEnd.forEach((end, failed) -> {
+      for (Rule rule : failed) {
+        if (before.holds(rule.condition, requireNonNull(before.find(end)))) {
+          throw rule.refusal("");
+        }
       }
-    }
+    });
+  }
 
-    private void requireAllowedBefore(Written later) {
-      Entity proposed = asItWas(later.element);
-      if (proposed == null) {
-        created.add(later);
-        return;
-      }
-      reader.propose(proposed, later.properties);
-      require(
-          (proposed instanceof Edge ? rules.types : rules.labels).get(later.name), proposed, later);
+  private void noteReading(Entity element, Stream<Rule> own, List<String> labels) {
+    List<Rule> outward = own.filter(rule -> rule.patterns.readsOthers()).toList();
+    if (!outward.isEmpty()) {
+      budget.take(HeapBytes.TRACKED);
+      reading.put(element, outward);
+      outward.forEach(rule -> cycles.note(rule, labels));
     }
+  }
 
-    /** A new object for the element among the earlier vertices, or null if one of those is new. */
-    private @Nullable Entity asItWas(Entity element) {
-      if (element instanceof Edge edge) {
-        Vertex from = find(edge.from().id(), reader);
-        Vertex to = find(edge.to().id(), reader);
-        return from == null || to == null
-            ? null
-            : new Edge(edge.handle(), from, edge.type(), to, edge.id().key());
-      }
-      Vertex stored = find(((Vertex) element).id(), reader);
-      return stored == null ? null : new Vertex(stored.handle(), stored.id());
-    }
-
-    void requireGrounded(Written later) {
-      require(rules.grounded(later.name, later.element instanceof Edge), later.element, later);
-    }
-
-    private void require(@Nullable Program condition, Entity element, Written written) {
-      if (condition != null && !holds(condition, element)) {
-        String kind = element instanceof Edge ? "edge type" : "label";
-        throw refusal(kind, written.name, ", since a commit can't grant itself the right to it");
-      }
-    }
-
-    private void noteEnd(Vertex end, Predicate<String> counts) {
-      if (isBefore
-          || rules.withPatterns.isEmpty()
-          || vertices.contains(end.id())
-          || failedByEnd.containsKey(end.id())) {
-        return;
-      }
+  private void noteEnd(Vertex end, Judge after) {
+    if (rules.hasLabelWithPatterns
+        && !vertices.contains(end.id())
+        && !failedByEnd.containsKey(end.id())) {
       budget.take(HeapBytes.TRACKED);
       failedByEnd.put(
           end.id(),
-          labelsOf(end).stream()
-              .filter(label -> rules.withPatterns.containsKey(label) && !passes(end, label))
-              .filter(counts)
+          rulesOf(after.labelsOf(end))
+              .filter(rule -> rule.patterns.hasAny() && !after.holds(rule.condition, end))
               .toList());
-    }
-
-    /** No change names the end itself, so it was there before, with the same labels. */
-    private void requireFailedBefore(VertexId end, List<String> labels) {
-      for (String label : labels) {
-        if (passes(requireNonNull(find(end, reader)), label)) {
-          throw refusal("label", label, unlinkedEnds.contains(end) ? HANDOVER : "");
-        }
-      }
-    }
-
-    private List<String> labelsOf(Vertex vertex) {
-      List<String> labels = new ArrayList<>(List.of(vertex.id().label()));
-      labels.addAll(reader.otherLabels(vertex));
-      return labels;
-    }
-
-    private boolean passes(Vertex vertex, String label) {
-      return holds(requireNonNull(rules.labels.get(label)), vertex);
-    }
-
-    private void test(Vertex vertex) {
-      List<String> labels = labelsOf(vertex);
-      if (!isBefore && labels.stream().noneMatch(rules.declared::contains)) {
-        note(vertex.id(), undeclared);
-      }
-      for (String label : labels) {
-        if (rules.labels.containsKey(label)
-            && (undeclared.contains(vertex.id()) || !passes(vertex, label))) {
-          throw refusal("label", label, "");
-        }
-        if (rules.grounded(label, false) != null) {
-          noteVouching(vertex, label);
-        }
-      }
-      if (isBefore && !rules.types.isEmpty() && deleted.contains(vertex.id())) {
-        edgesOf(vertex, null, reader).forEach(this::test);
-      }
-    }
-
-    private void test(Edge edge) {
-      Program condition = rules.types.get(edge.type());
-      if (condition != null && !holds(condition, edge)) {
-        throw refusal("edge type", edge.type(), "");
-      }
-    }
-
-    private boolean holds(Program condition, Entity element) {
-      Run run = runs.computeIfAbsent(condition, _ -> new Run(condition, claims, transaction));
-      return condition.accepts(run, element);
     }
   }
 
-  private static AbreastException refusal(String kind, String name, String reason) {
-    return new AbreastException(
-        ErrorCode.FORBIDDEN,
-        "the policy for the %s %s does not allow this write%s; nothing was applied"
-            .formatted(kind, Literals.quote(name), reason));
+  private Stream<Rule> rulesOf(List<String> labels) {
+    return labels.stream().flatMap(label -> Stream.ofNullable(rules.labels.get(label)));
+  }
+
+  private void test(Vertex vertex, List<String> labels, Judge judge) {
+    for (String label : labels) {
+      Rule rule = rules.labels.get(label);
+      if (rule != null
+          && (undeclared.contains(vertex.id()) || !judge.holds(rule.condition, vertex))) {
+        throw rule.refusal("");
+      }
+    }
+  }
+
+  private void test(Edge edge, Judge judge) {
+    Rule rule = rules.types.get(edge.type());
+    if (rule != null && !judge.holds(rule.condition, edge)) {
+      throw rule.refusal("");
+    }
   }
 }

@@ -36,6 +36,12 @@ public final class RandomPolicies {
   /** Policies and queries share these hops, so that some imply others. */
   private final String toUser;
 
+  /** By label, the part of its condition that leads from a vertex on the way to the caller. */
+  private final Map<String, Tail> tails = new HashMap<>();
+
+  /** The vertex must have {@code needs} for rows to follow it. */
+  private record Tail(String holds, String firstArrow, String needs) {}
+
   private final String middle;
   private final String toMiddle;
 
@@ -90,13 +96,15 @@ public final class RandomPolicies {
 
   private String byEdges(String label) {
     String way = "EXISTS { (this)" + (label.equals(middle) ? "" : toMiddle) + toUser + " }";
-    return dice.pick(
-        way,
-        way,
-        way,
-        way + " OR this.n = 0",
-        "NOT " + way,
-        "EXISTS { (this)-[*0..2]->({id: $auth.id}) }");
+    String chain = "EXISTS { (this)-[*0..2]->({id: $auth.id}) }";
+    String condition = dice.pick(way, way, way, way + " OR this.n = 0", "NOT " + way, chain);
+    if (condition.equals(chain)) {
+      tails.put(label, new Tail(chain.replace("0..2", "0..1"), "-->", "EXISTS { (this)<--() }"));
+    } else if (condition.startsWith(way) && !label.equals(middle) && toUser.contains("$auth")) {
+      String first = toUser.substring(0, toUser.indexOf('('));
+      tails.put(label, new Tail("EXISTS { (this)" + toUser + " }", first, "this:" + middle));
+    }
+    return condition;
   }
 
   /** A query that has some or all of a policy's pattern, or one that is nearly the same. */
@@ -201,6 +209,10 @@ public final class RandomPolicies {
         continue;
       }
       var one = new Member("MATCH (this)", Map.of("it", String.valueOf(row.getLast())));
+      VertexId end = ((Vertex) requireNonNull(row.get(1))).id();
+      if (tails.keySet().stream().anyMatch(it -> cutsTail(it, lost, end, one, before, after))) {
+        return true;
+      }
       for (var kept : later) {
         if (Objects.equals(kept.getLast(), row.getLast())
             && kept.getFirst() instanceof Edge edge
@@ -212,6 +224,22 @@ public final class RandomPolicies {
       }
     }
     return false;
+  }
+
+  /** The same for the rows of a label that follow that end. */
+  private boolean cutsTail(
+      String label, EdgeId lost, VertexId end, Member one, NaiveGraph before, NaiveGraph after) {
+    Tail tail = requireNonNull(tails.get(label));
+    String arrow = tail.firstArrow;
+    boolean isFirst =
+        (!arrow.contains(":") || arrow.contains(":" + lost.type()))
+            && ((lost.from().equals(end) && !arrow.startsWith("<"))
+                || (lost.to().equals(end) && !arrow.endsWith(">")));
+    return isFirst
+        && allows(tail.needs + " AND EXISTS { (this)" + arrow + "() }", one, after)
+        && !allows("this:" + label + " AND (" + policies.labels().get(label) + ")", one, after)
+        && !allows(tail.holds, one, after)
+        && allows(tail.holds, one, before);
   }
 
   private static boolean follows(String condition, EdgeId edge) {
@@ -232,13 +260,20 @@ public final class RandomPolicies {
       vertices.put(vertex.id(), requireNonNull(after.vertices().get(vertex.id())));
       NaiveGraph alone = partOf(before, vertices, new LinkedHashMap<>(before.edges()));
       var one = new Member("MATCH (this)", Map.of("it", String.valueOf(row.getLast())));
-      if (conditionsOf(vertex).anyMatch(each -> !allows(each, one, alone))
-          && (before.vertices().containsKey(vertex.id())
-              || leadsPastStoredToNew(vertex.id(), before, after))) {
+      boolean isStored = before.vertices().containsKey(vertex.id());
+      if ((isStored && liesOnShortCycle(vertex.id(), before))
+          || (conditionsOf(vertex).anyMatch(each -> !allows(each, one, alone))
+              && (isStored || leadsPastStoredToNew(vertex.id(), before, after)))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Whether a pattern of two hops can come back to it, and so read its own new values. */
+  private static boolean liesOnShortCycle(VertexId vertex, NaiveGraph graph) {
+    List<VertexId> neighbors = neighborsOf(vertex, graph).toList();
+    return neighbors.contains(vertex) || Set.copyOf(neighbors).size() < neighbors.size();
   }
 
   /** A new vertex may rest on new edges, unless its two hops go to a stored one and a new one. */

@@ -13,34 +13,51 @@ import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What the patterns of one policy's condition can find. A pattern starts at its anchors: the
  * vertices that the tested element, or an earlier clause, determines.
  */
 public final class PolicyPatterns {
+  /** The functions that come to an edge's vertices with no pattern. */
+  private static final Set<ScalarFunction> ENDS =
+      EnumSet.of(ScalarFunction.START_NODE, ScalarFunction.END_NODE, ScalarFunction.NODES);
+
+  /** Those that read properties which the text doesn't name. */
+  private static final Set<ScalarFunction> WHOLE_READS =
+      EnumSet.of(
+          ScalarFunction.INDEX,
+          ScalarFunction.KEYS,
+          ScalarFunction.PROPERTIES,
+          ScalarFunction.MERGE);
+
   private final Set<String> labels = new HashSet<>();
   private final Set<String> types = new HashSet<>();
   private boolean findsAnyLabel;
   private boolean followsAnyType;
 
+  private final Set<String> properties = new HashSet<>();
+  private boolean readsAnyProperty;
+  private boolean hasAny;
+
   /** The anchors that an IN determines, as {@code t} in {@code this IN [(u)-->(t) | t]}. */
   private final Set<Variable> sought = new HashSet<>();
 
-  /** The policy's own label, or null if it is for edges. */
-  private final @Nullable String ownLabel;
-
+  private final CheckedQuery condition;
+  private final boolean isOfEdges;
   private final Query grounded;
 
-  /**
-   * @param condition as {@link Checker#checkPolicy} gives it
-   */
-  public PolicyPatterns(Query condition, @Nullable String ownLabel) {
-    this.ownLabel = ownLabel;
+  /** Takes a condition as {@link Checker#checkPolicy} gives it. */
+  public PolicyPatterns(Query condition, boolean isOfEdges) {
+    this.isOfEdges = isOfEdges;
+    this.condition = (CheckedQuery) condition;
     var traversal =
         new Traversal() {
           @Override
@@ -48,36 +65,117 @@ public final class PolicyPatterns {
             return grounded(super.match(match));
           }
         };
-    Parts.of(condition.shape())
-        .forEach(part -> {
-          if (part instanceof Expr.HasLabel(_, String label)) {
-            labels.add(label);
-          } else if (part instanceof Expr.Binary(var operator, Expr value, Expr.Collect(Block list))
-              && operator == BinaryOperator.IN) {
-            noteSought(value, list);
-          }
-        });
-    grounded = ((CheckedQuery) condition).with(traversal.block(condition.shape()));
+    Parts.of(condition.shape()).forEach(this::note);
+    findsAnyLabel = readsEnds(condition.shape());
+    grounded = this.condition.with(traversal.block(condition.shape()));
+  }
+
+  private void note(Expr part) {
+    switch (part) {
+      case Expr.Subquery _ -> hasAny = true;
+      case Expr.HasLabel(Expr subject, String label) when !isSubject(subject) -> labels.add(label);
+      case Expr.Property(_, String name) -> properties.add(name);
+      case Expr.Call(var function, _) -> readsAnyProperty |= WHOLE_READS.contains(function);
+      case Expr.Binary(var operator, Expr value, Expr.Collect(Block list))
+          when operator == BinaryOperator.IN ->
+          noteSought(value, list);
+      default -> {}
+    }
+  }
+
+  /** Whether it may read more of an edge's end than which vertex that is. */
+  private static boolean readsEnds(Block shape) {
+    Stream<Expr> onlyNamed =
+        Parts.of(shape)
+            .filter(part ->
+                (part instanceof Expr.Binary test && test.operator() == BinaryOperator.EQUAL)
+                    || (part instanceof Expr.Property read && read.name().equals(Entities.ID)))
+            .flatMap(part -> part.children().stream());
+    Predicate<Expr> isEnd =
+        part -> part instanceof Expr.Call call && ENDS.contains(call.function());
+    return Parts.of(shape).filter(isEnd).count() > onlyNamed.filter(isEnd).count();
   }
 
   /** Only the rows that yield the value count, so it determines a vertex as an equality does. */
   private void noteSought(Expr value, Block list) {
-    Expr yielded = list.columns().getFirst();
-    for (Clause clause : list.clauses().reversed()) {
-      if (clause instanceof Clause.Match match) {
-        for (PatternVertex node : match.nodes()) {
-          if (!node.bound() && names(yielded, value, node, match)) {
-            sought.add(node.variable());
-          }
+    Clause last =
+        list.clauses().reversed().stream()
+            .dropWhile(Clause.Let.class::isInstance)
+            .findFirst()
+            .orElse(null);
+    if (last instanceof Clause.Match match) {
+      for (PatternVertex node : match.nodes()) {
+        if (!node.bound() && names(yieldOf(list), value, node, match)) {
+          sought.add(node.variable());
         }
       }
+    }
+  }
+
+  /** What a list's elements are, in the variables of its last pattern. */
+  static Expr yieldOf(Block list) {
+    Expr yielded = list.columns().getFirst();
+    for (Clause clause : list.clauses().reversed()) {
       if (!(clause instanceof Clause.Let let)) {
-        return;
+        break;
       }
       for (Clause.Binding binding : let.bindings()) {
         yielded = yielded.equals(binding.variable()) ? binding.value() : yielded;
       }
     }
+    return yielded;
+  }
+
+  /** Whether it is {@code this}. */
+  static boolean isSubject(Expr part) {
+    return part instanceof Variable variable && variable.slot() == 0;
+  }
+
+  /** Whether the condition has a pattern. */
+  public boolean hasAny() {
+    return hasAny;
+  }
+
+  /** Whether it reads any vertex or edge besides the tested one. */
+  public boolean readsOthers() {
+    return hasAny || findsAnyLabel;
+  }
+
+  /** Whether it is the same for every element and caller, however it is spelled. */
+  public boolean isConstant() {
+    return !hasAny
+        && condition.parameterNames().isEmpty()
+        && Parts.of(condition.shape()).noneMatch(PolicyPatterns::isSubject);
+  }
+
+  /** Whether it may read a property of this name, of any element. */
+  public boolean reads(String property) {
+    return readsAnyProperty || properties.contains(property);
+  }
+
+  /** For each OR, the whole condition with each of its operands alone in its place. */
+  public List<List<Query>> choices() {
+    return Parts.of(condition.shape())
+        .filter(Expr.Or.class::isInstance)
+        .distinct()
+        .map(or -> or.children().stream().map(operand -> replacing(or, operand)).toList())
+        .toList();
+  }
+
+  private Query replacing(Expr part, Expr other) {
+    var traversal =
+        new Traversal() {
+          @Override
+          Expr value(Expr value) {
+            if (value.equals(part)) {
+              return other;
+            }
+            return value instanceof Expr.Subquery
+                ? withSubqueries(value)
+                : value.mapOperands(this::value);
+          }
+        };
+    return condition.with(traversal.block(condition.shape()));
   }
 
   public boolean finds(String label) {
@@ -89,63 +187,87 @@ public final class PolicyPatterns {
   }
 
   /**
-   * The same condition, whose patterns come to what the running commit has created only from a new
-   * anchor, and only through new vertices. So a new vertex may be linked to its first owner, but
-   * can give no right over anything that was stored.
+   * The same condition, whose patterns come to what is new and has yet to pass only from a new
+   * anchor, and only through new vertices. So a new vertex may be linked to its first owner, but is
+   * found by no search for others like it.
    */
   public Query grounded() {
     return grounded;
   }
 
   private Clause.Match grounded(Clause.Match match) {
-    List<Expr> conditions = new ArrayList<>(match.conditions());
-    Set<Variable> reached = new HashSet<>();
+    Set<Variable> anchors = new LinkedHashSet<>();
     for (PatternVertex node : match.nodes()) {
       if (node.bound() || sought.contains(node.variable()) || isAnchored(node, match)) {
-        reached.add(node.variable());
-      } else {
-        findsAnyLabel |= node.label() == null;
+        anchors.add(node.variable());
       }
-      if (node.label() != null) {
+      findsAnyLabel |= !node.bound() && node.label() == null;
+      if (node.label() != null && !isSubject(node.variable())) {
         labels.add(node.label());
       }
     }
-    List<Hop> left = new ArrayList<>();
     for (Hop hop : match.hops()) {
       types.addAll(hop.types());
+      findsAnyLabel |= hop.length() != null && hop.length().max() > 1;
       followsAnyType |= hop.types().isEmpty() && !hop.bound();
       if (hop.bound()) {
-        reached.addAll(List.of(hop.left(), hop.right()));
-      } else {
-        left.add(hop);
+        anchors.addAll(List.of(hop.left(), hop.right()));
       }
     }
+    List<Expr> conditions = new ArrayList<>(match.conditions());
+    Set<Variable> reached = new HashSet<>(anchors);
+    List<Expr> tests = testsOfHops(match, reached);
+    if (isOfEdges && anchors.size() > 1 && !tests.isEmpty()) {
+      // A pattern between an edge's two ends may be read from the new one.
+      List<Expr> readings = new ArrayList<>(List.of(Expressions.and(tests)));
+      anchors.forEach(
+          each -> readings.add(Expressions.and(testsOfHops(match, new HashSet<>(Set.of(each))))));
+      conditions.add(new Expr.Or(readings));
+    } else {
+      conditions.addAll(tests);
+    }
+    match.nodes().stream()
+        .filter(node -> !reached.contains(node.variable()))
+        .forEach(node -> conditions.add(hasPassed(node.variable())));
+    return match.with(match.nodes(), match.hops(), List.copyOf(conditions));
+  }
+
+  /** Goes outwards from some vertices of a pattern, and adds to them those that it comes to. */
+  private static List<Expr> testsOfHops(Clause.Match match, Set<Variable> reached) {
+    List<Expr> tests = new ArrayList<>();
+    List<Hop> left = new ArrayList<>(match.hops());
+    left.removeIf(Hop::bound);
     for (int before = -1; before != left.size(); ) {
       before = left.size();
       Set<Variable> near = Set.copyOf(reached);
       for (Hop hop : List.copyOf(left)) {
-        List<Expr> ways = new ArrayList<>();
-        for (Variable end : List.of(hop.left(), hop.right())) {
-          if (near.contains(end)) {
-            ways.add(isNew(end));
-          }
-        }
-        if (!ways.isEmpty()) {
-          ways.add(isStored(hop.edge()));
-          conditions.add(new Expr.Or(ways));
+        if (near.contains(hop.left()) || near.contains(hop.right())) {
+          tests.addAll(testsOf(hop, near));
           reached.addAll(List.of(hop.left(), hop.right()));
           left.remove(hop);
         }
       }
     }
-    left.forEach(hop -> conditions.add(isStored(hop.edge())));
-    match.nodes().stream()
-        .filter(node -> !reached.contains(node.variable()))
-        .forEach(node -> conditions.add(isStored(node.variable())));
-    return match.with(match.nodes(), match.hops(), List.copyOf(conditions));
+    left.forEach(hop -> tests.add(hasPassed(hop.edge())));
+    return tests;
   }
 
-  /** Whether a condition equates it with an outer vertex, or its id with a value of one. */
+  private static List<Expr> testsOf(Hop hop, Set<Variable> near) {
+    List<Expr> tests = new ArrayList<>();
+    List<Expr> ways = new ArrayList<>();
+    for (Variable end : List.of(hop.left(), hop.right())) {
+      if (near.contains(end)) {
+        ways.add(leadsOn(end));
+      } else if (hop.length() != null) {
+        tests.add(new Expr.Or(List.of(hasPassed(end), leadsOn(hop.edge()))));
+      }
+    }
+    ways.add(hasPassed(hop.edge()));
+    tests.add(new Expr.Or(ways));
+    return tests;
+  }
+
+  /** Whether a condition equates it with an outer vertex, or its id with that of the tested one. */
   private boolean isAnchored(PatternVertex node, Clause.Match match) {
     return match.conditions().stream()
         .anyMatch(each ->
@@ -162,10 +284,11 @@ public final class PolicyPatterns {
       return names(own.getFirst(), outer.getFirst(), node, match);
     }
     if (side.equals(new Expr.Property(node.variable(), Entities.ID))) {
-      // A vertex could name itself in any property of its own.
+      // Any other property could name a vertex that vouches in return, and so could another's id.
       return value instanceof Expr.Property(Expr owner, String name)
+          && name.equals(Entities.ID)
           && isOuter(owner, match)
-          && (name.equals(Entities.ID) || (node.label() != null && !node.label().equals(ownLabel)));
+          && Parts.freeVariables(owner).stream().allMatch(PolicyPatterns::isSubject);
     }
     return side.equals(node.variable()) && isOuter(value, match);
   }
@@ -184,11 +307,12 @@ public final class PolicyPatterns {
     };
   }
 
-  private static Expr isNew(Variable part) {
-    return new Expr.Call(ScalarFunction.HAS_NEW_VERTEX, List.of(part));
+  private static Expr leadsOn(Variable part) {
+    return new Expr.Call(ScalarFunction.LEADS_ON, List.of(part));
   }
 
-  private static Expr isStored(Variable part) {
-    return new Expr.Unary(UnaryOperator.NOT, isNew(part));
+  private static Expr hasPassed(Variable part) {
+    return new Expr.Unary(
+        UnaryOperator.NOT, new Expr.Call(ScalarFunction.HAS_PENDING, List.of(part)));
   }
 }

@@ -1,0 +1,197 @@
+package dev.abreast.graph;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.abreast.cypher.Policies;
+import dev.abreast.model.Change;
+import dev.abreast.model.Commit;
+import dev.abreast.model.Committed;
+import dev.abreast.model.Definition;
+import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Failure;
+import dev.abreast.model.Member;
+import dev.abreast.model.Outcome;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a console may found or leave, and what it may not, under other spellings of one policy. */
+final class SelfGrantsTest {
+  private static final String ME = "(:User {id: $auth.sub})";
+
+  @AutoClose private final Statements store = new Statements();
+
+  private List<Definition> policies = List.of();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXISTS { MATCH " + ME + "-[:IN]->(t) WHERE t = endNode(this) }",
+        "EXISTS { MATCH (:User {mail: $auth.sub})-[:IN]->(t) WHERE t = endNode(this) }",
+        "EXISTS { MATCH (u:User {id: $auth.sub}) MATCH (u)-[:IN]->(t) WHERE t = endNode(this) }",
+        "EXISTS { MATCH (u {mail: $auth.sub})-[:IN]->(t) WHERE u = startNode(this) AND t = endNode(this) }",
+        "startNode(this).id = $auth.sub AND endNode(this).open AND EXISTS { MATCH (u)-[:IN]->(t) WHERE u = startNode(this) AND t = endNode(this) }",
+        "EXISTS { WITH startNode(this) AS u, endNode(this) AS t MATCH (u {id: $auth.sub})-[:IN]->(t) }"
+      })
+  void aNewUserMayFoundATeamButJoinNone(String condition) {
+    store.run("CREATE (:Team {id: 1, open: true})");
+    define(label("Team", "(this)<-[:IN]-" + ME + " OR this.id = 1"), type("IN", condition));
+    String join = "CREATE (:User {id: 'eve', mail: 'eve'})-[:IN]->";
+
+    assertRefused("MATCH (t:Team) " + join + "(t)", "grant itself");
+    assertAllowed(join + "(:Team {id: 2, open: true})");
+    assertAllowed("MATCH (u:User) CREATE (u)-[:IN]->(:Team {id: 3, open: true})");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXISTS { WITH startNode(this) AS u MATCH (u {id: $auth.sub})-[:IN]->(t) WHERE t.name = endNode(this).name }",
+        "EXISTS { WITH startNode(this) AS u MATCH (u {mail: $auth.sub})-[:IN]->(t) WITH t WHERE t = endNode(this) }",
+        "EXISTS { MATCH (u {id: $auth.sub})-[:IN]->() WHERE u = startNode(this) }"
+      })
+  void aPatternThatStartsAtTheNewUserVouchesForNothing(String condition) {
+    store.run("CREATE (:Team {id: 1, name: 'a'})");
+    define(type("IN", condition));
+
+    assertRefused(
+        "MATCH (t:Team) CREATE (:User {id: 'eve', mail: 'eve'})-[:IN]->(t)", "grant itself");
+  }
+
+  @Test
+  void aMembershipMayBeAVertex() {
+    store.run("CREATE (:User {id: 'eve'}), (:Team {id: 1})");
+    String admin = "MATCH (t)<-[:OF]-(:Seat {role: 'admin'})<-[:HAS]-" + ME + " }";
+    define(
+        label("Team", "EXISTS { WITH this AS t " + admin),
+        label("Seat", "EXISTS { MATCH (this)-[:OF]->(t) " + admin),
+        type("OF", "EXISTS { WITH endNode(this) AS t " + admin),
+        type("HAS", "EXISTS { WITH endNode(this) AS s MATCH (s)-[:OF]->(t) " + admin));
+    String seat = "MATCH (u:User) CREATE (u)-[:HAS]->(:Seat {role: 'admin'})-[:OF]->";
+
+    assertRefused("MATCH (t:Team) " + seat + "(t)", "grant itself");
+    assertAllowed(seat + "(:Team {id: 2})");
+  }
+
+  @Test
+  void twoLinkedVerticesDoNotVouchForEachOther() {
+    define(
+        label("Pass", "(this)-[:BY]->(:Invite {team: this.team, user: $auth.sub})"),
+        label("Invite", "(this)<-[:BY]-(:Pass {team: this.team, user: $auth.sub})"));
+
+    assertRefused(
+        "CREATE (:Pass {team: 1, user: 'eve'})-[:BY]->(:Invite {team: 1, user: 'eve'})",
+        "grant itself");
+  }
+
+  @Test
+  void aChainDoesNotLeadBackToItsNewStart() {
+    store.run("CREATE (:Team {id: 1})");
+    define(label("Seat", "(this)-[:AT*2]-(:Seat {user: $auth.sub})"));
+
+    assertRefused(
+        "MATCH (t:Team) CREATE (t)<-[:AT]-(:Seat {user: 'eve'})-[:AT]->(t)", "grant itself");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "EXISTS { MATCH (me:User {id: $auth.sub}) WHERE me:Admin OR (me = this AND NOT me:Admin) }",
+        "COUNT { MATCH (me:User {id: $auth.sub}) WHERE me:Admin OR (me.id = this.id AND NOT me:Admin) } > 0",
+        "(this.id = $auth.sub AND NOT EXISTS { (:Admin {id: $auth.sub}) }) OR EXISTS { (:Admin {id: $auth.sub}) }",
+        "(this.id = $auth.sub AND NOT EXISTS { (this:Admin) }) OR EXISTS { ({id: $auth.sub})-[:IN*0..1]->(:Admin) }"
+      })
+  void aUserDoesNotPromoteItself(String condition) {
+    store.run("CREATE (:User {id: 'eve'})");
+    define(label("User", condition));
+
+    assertRefused("MATCH (u:User) SET u:Admin", "grant itself");
+    assertAllowed("MATCH (u:User) SET u:Tagged, u.name = 'Eve'");
+  }
+
+  @Test
+  void aLargeFoundingFits() {
+    store.run("UNWIND range(1, 1000) AS i CREATE (:User {id: i})");
+    store.run("CREATE (:User {id: 'eve'})");
+    define(
+        label("Team", "(this)<-[:IN]-" + ME),
+        type("IN", "EXISTS { MATCH " + ME + "-[:IN]->(t) WHERE t = endNode(this) }"));
+
+    assertAllowed(
+        "CREATE (t:Team) WITH t MATCH (u:User) WITH t, u ORDER BY u.id DESC CREATE (u)-[:IN]->(t)");
+    assertAllowed("MATCH (u:User {id: 'eve'}) UNWIND range(1, 100) AS i CREATE (u)-[:IN]->(:Team)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(this)-[:AT]->(:Depot)<-[:SEES]-(:Team)<-[:IN]-" + ME,
+        "EXISTS { MATCH (u:User {id: $auth.sub}) MATCH (this)-[:AT]->(d) MATCH (u)-[:IN]->()-[:SEES]->(d) }",
+        "this.depot IN [" + ME + "-[:IN]->()-[:SEES]->(d:Depot) | d.id]",
+        "$auth.sub IN [(this)-[:AT]->()<-[:SEES]-()<-[:IN]-(u) | u.id]",
+        "(this)-[:AT]->()<-[:SEES|IN*1..3]-" + ME
+      })
+  void rowsDoNotGoToOthersWithAReadOnlyVertex(String condition) {
+    store.run(
+        """
+        CREATE (:User {id: 'eve'})-[:IN]->(:Team {id: 1})-[:SEES]->(d:Depot {id: 1})<-[:SEES]-(:Team {id: 2}),
+          (:Load {depot: 1})-[:AT]->(d)<-[:SEES]-(:Team {id: 3})
+        """);
+    define(label("Load", condition), label("Depot", "false"), type("SEES", "true"));
+
+    assertRefused("MATCH (:Team {id: 1})-[e:SEES]->() DELETE e", "leave a vertex to others");
+    assertAllowed("MATCH (t:Team)-[e:SEES]->() WHERE t.id > 1 DELETE e");
+    assertAllowed("MATCH (:Team {id: 1})-[e:SEES]->() DELETE e");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "TRUE", "(true) ", "1 = 1", "NOT false"})
+  void aVertexIsNotLeftToOthersHoweverTrueIsSpelled(String anyone) {
+    store.run("CREATE (:User {id: 'eve'})-[:SEES]->(:Depot)<-[:SEES]-(:User {id: 'bo'})");
+    String seen = "(this)<-[:SEES]-" + ME;
+    String leave = "MATCH (:User {id: 'eve'})-[e]->() DELETE e";
+
+    for (String writable : List.of(seen, "false")) {
+      define(new Definition.Policy(false, "Depot", seen, writable), type("SEES", anyone));
+      assertRefused(leave, "leave a vertex to others");
+    }
+    define(label("Depot", seen), type("SEES", "startNode(this).id = $auth.sub"));
+    assertAllowed(leave);
+  }
+
+  private static Definition label(String name, String writable) {
+    return new Definition.Policy(false, name, "true", writable);
+  }
+
+  private static Definition type(String name, String writable) {
+    return new Definition.Policy(true, name, "true", writable);
+  }
+
+  private void define(Definition... all) {
+    policies = List.of(all);
+  }
+
+  private Outcome asEve(String statement) {
+    Member check = requireNonNull(Policies.among(policies).writeRules()).check(_ -> "eve");
+    return store.commit(
+        Commit.of(new Change.Cypher(new Member(statement)), new Change.Cypher(check)));
+  }
+
+  private void assertAllowed(String statement) {
+    assertThat(asEve(statement)).as(statement).isInstanceOf(Committed.class);
+  }
+
+  private void assertRefused(String statement, String reason) {
+    assertThat(asEve(statement))
+        .as(statement)
+        .isInstanceOfSatisfying(
+            Failure.class,
+            failure -> {
+              assertThat(failure.code()).as(failure.message()).isEqualTo(ErrorCode.FORBIDDEN);
+              assertThat(failure.message()).contains(reason);
+            });
+  }
+}
