@@ -4,6 +4,7 @@ import dev.abreast.cypher.check.ComparedParameters;
 import dev.abreast.cypher.value.Edition;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Cache;
+import dev.abreast.model.Change;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Guard;
 import dev.abreast.model.Member;
@@ -11,8 +12,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -27,24 +28,25 @@ public final class UntypedParameters {
   private record Text(String query, boolean wantsRow) {}
 
   private static final Cache<Text, ComparedParameters> recent = new Cache<>(CACHED_CHARS);
+  private static final Cache<String, Set<String>> ofStatements = new Cache<>(CACHED_CHARS);
 
   private UntypedParameters() {}
 
   /** What is wrong and how to mend it, or null if the definition has no such parameter. */
   public static @Nullable String faultOf(Definition definition) {
-    SortedSet<String> names =
+    NavigableSet<String> names =
         definition instanceof Definition.Write write && write.allowsConsoles()
             ? of(write)
-            : Collections.emptySortedSet();
+            : Collections.emptyNavigableSet();
     return names.isEmpty()
         ? null
-        : ("a guard compares $%s by order, and could hold if a console sends a value of another type."
+        : ("a guard compares $%s, and could hold if a console sends a value of another type."
                 + " Declare the type, as in \"types\": {\"%s\": \"INTEGER | FLOAT\"}")
             .formatted(String.join(", $", names), names.first());
   }
 
-  private static SortedSet<String> of(Definition.Write write) {
-    SortedSet<String> trusted = new TreeSet<>();
+  private static NavigableSet<String> of(Definition.Write write) {
+    NavigableSet<String> trusted = new TreeSet<>();
     Set<String> typed = new HashSet<>(write.types().keySet());
     List<Set<String>> linked = new ArrayList<>();
     for (Guard each : write.commit().guards()) {
@@ -53,6 +55,9 @@ public final class UntypedParameters {
             comparedIn(new Text(guard.query().query(), guard instanceof Guard.Some));
         Set<String> fixed = guard.query().params().keySet();
         trusted.addAll(without(compared.trusted(), fixed));
+        without(compared.equated(), fixed).stream()
+            .filter(name -> converts(write, name))
+            .forEach(trusted::add);
         typed.addAll(without(compared.tested(), fixed));
         for (Set<String> alike : compared.linked()) {
           if (Collections.disjoint(alike, fixed)) {
@@ -69,6 +74,28 @@ public final class UntypedParameters {
     }
     trusted.removeAll(typed);
     return trusted;
+  }
+
+  private static boolean converts(Definition.Write write, String parameter) {
+    return write.commit().changes().stream()
+        .anyMatch(change ->
+            change instanceof Change.Cypher(Member statement)
+                && !statement.params().containsKey(parameter)
+                && convertedBy(statement.query()).contains(parameter));
+  }
+
+  private static Set<String> convertedBy(String statement) {
+    Set<String> converted = ofStatements.get(statement);
+    if (converted == null) {
+      try {
+        var source = new Cypher.Source(new Member(statement), true, Edition.NEWEST);
+        converted = ComparedParameters.convertedBy(source.check());
+      } catch (AbreastException _) {
+        converted = Set.of();
+      }
+      ofStatements.put(statement, converted, CHARS_PER_ENTRY + statement.length());
+    }
+    return converted;
   }
 
   private static List<String> without(Set<String> names, Set<String> others) {
@@ -90,7 +117,7 @@ public final class UntypedParameters {
       var source = new Cypher.Source(new Member(text.query), false, Edition.NEWEST);
       return ComparedParameters.of(source.check().reads(), text.wantsRow);
     } catch (AbreastException _) {
-      return new ComparedParameters(Set.of(), Set.of(), List.of());
+      return new ComparedParameters(Set.of(), Set.of(), Set.of(), List.of());
     }
   }
 }

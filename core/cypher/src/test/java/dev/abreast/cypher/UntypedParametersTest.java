@@ -2,6 +2,7 @@ package dev.abreast.cypher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.DeclaredType;
 import dev.abreast.model.Definition;
@@ -78,6 +79,20 @@ class UntypedParametersTest {
             faultOf(
                 new Guard.None(new Member(OVERLAP + " RETURN s", Map.of("start", 1, "end", 2)))))
         .isNull();
+  }
+
+  @Test
+  void anEqualityCountsIfAStatementMakesANumberOfTheText() {
+    List<Guard> free =
+        List.of(new Guard.None(new Member("MATCH (b:Booking {day: $day}) RETURN b")));
+    for (String day : List.of("toInteger($day)", "$day")) {
+      Change book = new Change.Cypher(new Member("CREATE (:Booking {day: " + day + "})"));
+
+      String fault =
+          UntypedParameters.faultOf(new Definition.Write(new Commit(free, List.of(book)), true));
+
+      assertThat(fault == null).isEqualTo(day.equals("$day"));
+    }
   }
 
   private static Guard some(String query) {

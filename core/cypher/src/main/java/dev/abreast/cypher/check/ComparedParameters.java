@@ -1,6 +1,7 @@
 package dev.abreast.cypher.check;
 
 import dev.abreast.cypher.Query;
+import dev.abreast.cypher.WritingQuery;
 import dev.abreast.cypher.ast.Aggregation;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,13 +27,17 @@ import java.util.stream.Stream;
  * null if its sides differ in type, which makes a guard hold that wants it to be false.
  *
  * @param trusted the parameters whose wrong type could make the guard hold
+ * @param equated those for which it could hold since a value of the wrong type equals nothing
  * @param tested those that must have the type of something else for it to hold
  * @param linked sets of parameters that must have one type for it to hold
  */
 public record ComparedParameters(
-    Set<String> trusted, Set<String> tested, List<Set<String>> linked) {
+    Set<String> trusted, Set<String> equated, Set<String> tested, List<Set<String>> linked) {
   private static final Set<BinaryOperator> ORDERS =
       EnumSet.range(BinaryOperator.LESS, BinaryOperator.GREATER_OR_EQUAL);
+
+  private static final Set<ScalarFunction> CONVERSIONS =
+      EnumSet.of(ScalarFunction.TO_INTEGER, ScalarFunction.TO_FLOAT);
 
   /** Those that give back an argument or a part of it, whatever type that has. */
   private static final Set<ScalarFunction> SELECTIONS =
@@ -45,25 +51,49 @@ public record ComparedParameters(
 
   /** Reads a guard, which {@code wantsRow} if it is a {@code some} guard. */
   public static ComparedParameters of(Query guard, boolean wantsRow) {
-    var finder = new Finder(guard);
-    finder.block(guard.shape());
-    Parts.of(guard.shape()).forEach(finder::noteLoop);
+    Finder finder = Finder.through(guard);
     if (wantsRow) {
       finder.noteRequired(guard.shape(), true);
     }
-    Set<String> trusted =
-        Parts.of(guard.shape())
-            .filter(part -> isOrder(part) && !finder.required.contains(part))
-            .flatMap(finder::comparedIn)
-            .collect(Collectors.toUnmodifiableSet());
-    return new ComparedParameters(trusted, Set.copyOf(finder.tested), List.copyOf(finder.linked));
+    return new ComparedParameters(
+        finder.trustedBy(ComparedParameters::isOrder),
+        finder.trustedBy(ComparedParameters::isEquality),
+        Set.copyOf(finder.tested),
+        List.copyOf(finder.linked));
+  }
+
+  /** The parameters that a statement makes numbers of, and so takes as text too. */
+  public static Set<String> convertedBy(WritingQuery statement) {
+    Set<String> converted = new HashSet<>();
+    var finder =
+        new Finder(statement.reads()) {
+          final List<Expr> parts = new ArrayList<>();
+
+          @Override
+          Expr value(Expr value) {
+            Parts.of(value).forEach(parts::add);
+            return super.value(value);
+          }
+        };
+    var _ = finder.statement(statement.reads().shape(), new ArrayList<>(statement.writes()));
+    finder.parts.forEach(finder::noteLoop);
+    finder.parts.stream()
+        .filter(part -> part instanceof Expr.Call call && CONVERSIONS.contains(call.function()))
+        .flatMap(finder::comparedIn)
+        .forEach(converted::add);
+    return Set.copyOf(converted);
+  }
+
+  private static boolean isEquality(Expr part) {
+    return part instanceof Expr.Binary test
+        && (test.operator() == BinaryOperator.EQUAL || test.operator() == BinaryOperator.IN);
   }
 
   private static boolean isOrder(Expr part) {
     return part instanceof Expr.Binary test && ORDERS.contains(test.operator());
   }
 
-  private static final class Finder extends Traversal {
+  private static class Finder extends Traversal {
     final Set<String> tested = new HashSet<>();
     final List<Set<String>> linked = new ArrayList<>();
 
@@ -79,6 +109,20 @@ public record ComparedParameters(
 
     Finder(Query guard) {
       this.guard = guard;
+    }
+
+    static Finder through(Query guard) {
+      var finder = new Finder(guard);
+      var _ = finder.block(guard.shape());
+      Parts.of(guard.shape()).forEach(finder::noteLoop);
+      return finder;
+    }
+
+    Set<String> trustedBy(Predicate<Expr> isComparison) {
+      return Parts.of(guard.shape())
+          .filter(part -> isComparison.test(part) && !required.contains(part))
+          .flatMap(this::comparedIn)
+          .collect(Collectors.toUnmodifiableSet());
     }
 
     @Override
@@ -148,7 +192,7 @@ public record ComparedParameters(
                   && operands.getFirst() instanceof Expr.Call(var function, var arguments)
                   && function == ScalarFunction.HAS_TYPE ->
               givenIn(arguments.getFirst()).forEach(tested::add);
-          case Expr.Binary test when isOrder(test) || test.operator() == BinaryOperator.EQUAL -> {
+          case Expr.Binary test when isOrder(test) || isEquality(test) -> {
             required.add(test);
             if (isCertain) {
               noteAlike(test);
