@@ -113,6 +113,26 @@ final class SelfGrantsTest {
   }
 
   @Test
+  void aStoredFolderMayMoveIntoANewOne() {
+    store.run("CREATE (:Folder {id: 'old'})-[:IN]->(:Folder {id: 'root', owner: 'eve'})");
+    String isMine =
+        "EXISTS { MATCH (f)-[:IN*0..8]->(:Folder {owner: $auth.sub}) WHERE f = %s(this) }";
+    define(type("IN", isMine.formatted("startNode") + " AND " + isMine.formatted("endNode")));
+
+    assertAllowed("MATCH (f)-[e:IN]->(root) DELETE e CREATE (f)-[:IN]->(:Folder)-[:IN]->(root)");
+  }
+
+  @Test
+  void changingAnEdgeLeavesNoRowsToOthersEither() {
+    store.run(
+        "CREATE (:User {id: 'eve'})-[:SEES {on: true}]->(d:Depot)<-[:SEES {on: true}]-(:User), (:Load)-[:AT]->(d)");
+    define(label("Load", "(this)-[:AT]->()<-[:SEES {on: true}]-" + ME), type("SEES", "true"));
+
+    assertAllowed("MATCH ()-[e:SEES]->() SET e.n = 1");
+    assertRefused("MATCH (:User {id: 'eve'})-[e]->() SET e.on = false", "leave a vertex to others");
+  }
+
+  @Test
   void aLargeFoundingFits() {
     store.run("UNWIND range(1, 1000) AS i CREATE (:User {id: i})");
     store.run("CREATE (:User {id: 'eve'})");

@@ -13,7 +13,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a commit that leaves a vertex to others by deleting an edge of an {@linkplain
+ * Refuses a commit that leaves a vertex to others by deleting or changing an edge of an {@linkplain
  * WriteConditions#openTypes open type}. To share a vertex and then leave it hands it over, together
  * with the rows that follow it.
  */

@@ -39,7 +39,7 @@ final class WriteCheck {
 
   private final Set<VertexId> vertices = new LinkedHashSet<>();
   private final Set<EdgeId> edges = new LinkedHashSet<>();
-  private final Set<VertexId> deleted = new HashSet<>();
+  private final Set<VertexId> deleted = new LinkedHashSet<>();
 
   /** The vertices that the commit leaves with no label that has a policy. */
   private final Set<VertexId> undeclared = new HashSet<>();
@@ -74,7 +74,7 @@ final class WriteCheck {
         note(id, deleted);
       }
       case Change.Link(EdgeId id, _)
-          when rules.types.containsKey(id.type()) || rules.hasLabelWithPatterns ->
+          when rules.types.containsKey(id.type()) || !rules.owning.isEmpty() ->
           note(id, edges);
       case Change.Unlink(EdgePattern pattern) -> noteUnlinked(pattern, reader);
       default -> {}
@@ -132,8 +132,8 @@ final class WriteCheck {
     if (vertices.isEmpty() && edges.isEmpty() && handovers.isEmpty()) {
       return;
     }
-    if (!deleted.isEmpty() && !rules.openTypes.isEmpty()) {
-      readEarlier(transaction, before -> deleted.forEach(id -> noteOpenEdgesOf(id, before)));
+    if (!rules.openTypes.isEmpty()) {
+      readEarlier(transaction, this::noteOpenEdges);
     }
     testAfter(new Judge(transaction, claims));
     readEarlier(transaction, this::testBefore);
@@ -152,13 +152,16 @@ final class WriteCheck {
     });
   }
 
-  private void noteOpenEdgesOf(VertexId id, Judge before) {
-    Vertex vertex = before.find(id);
-    if (vertex != null) {
+  /** An edge is also lost with a vertex, and to a pattern that tests its properties. */
+  private void noteOpenEdges(Judge before) {
+    for (Vertex vertex : deleted.stream().map(before::find).filter(Objects::nonNull).toList()) {
       for (String type : rules.openTypes) {
         before.edgesOf(vertex, type).forEach(edge -> handovers.noteUnlinked(edge.id()));
       }
     }
+    edges.stream()
+        .filter(id -> rules.openTypes.contains(id.type()) && before.reader.find(id) != null)
+        .forEach(handovers::noteUnlinked);
   }
 
   private void testAfter(Judge after) {

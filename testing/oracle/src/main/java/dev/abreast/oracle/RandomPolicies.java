@@ -195,15 +195,15 @@ public final class RandomPolicies {
   }
 
   /**
-   * Whether the loss of an edge that anyone may write takes an end out of a condition, and that end
-   * still has an edge which the condition follows.
+   * Whether the loss or change of an edge that anyone may write takes an end out of a condition,
+   * and that end still has an edge which the condition follows.
    */
   private boolean handsOver(NaiveGraph before, NaiveGraph after) {
     var all = new Member("MATCH (this)-[e]-() RETURN e, this, elementId(this)");
     var later = ((Rows) NaiveEvaluator.evaluate(all, after)).rows();
     for (var row : ((Rows) NaiveEvaluator.evaluate(all, before)).rows()) {
       EdgeId lost = ((Edge) requireNonNull(row.getFirst())).id();
-      if (after.edges().containsKey(lost)
+      if (Objects.equals(after.edges().get(lost), before.edges().get(lost))
           || !Definition.Policy.PUBLIC.equals(policies.types().get(lost.type()))
           || policies.labels().values().stream().noneMatch(each -> follows(each, lost))) {
         continue;
