@@ -31,6 +31,9 @@ import java.util.stream.IntStream;
 final class Office implements AutoCloseable {
   static final long START_MILLIS = 1_000_000;
 
+  /** The user who asks, and is in the first two teams. */
+  static final long ME = 6;
+
   private static final int TEAMS = 6;
   private static final int FOLDERS = 6;
   private static final int USERS = 30;
@@ -44,12 +47,17 @@ final class Office implements AutoCloseable {
 
   private final Random random;
   private final String start;
+
+  /** Whether each team's titles come after those of the team before. */
+  private final boolean titlesGoByTeam;
+
   private final Map<Integer, Long> plays = new HashMap<>();
   private int docs;
 
   Office(long seed, int size) {
-    random = new Random(seed);
+    random = new Random(new Random(seed).nextLong());
     start = List.of("Invoice ", "2027-01-10T", "", "https://example.org/é").get(random.nextInt(4));
+    titlesGoByTeam = seed % 2 == 0;
     List<Change> changes = new ArrayList<>();
     for (int i = 0; i < TEAMS; i++) {
       changes.add(put(team(i), Map.of()));
@@ -71,13 +79,14 @@ final class Office implements AutoCloseable {
 
   private void addDoc(int folder, long played, long at, List<Change> changes) {
     int id = docs++;
-    int team = id % 2 == 0 ? 0 : random.nextInt(TEAMS);
+    int team = id < TEAMS ? id : id % 2 == 0 ? 0 : random.nextInt(TEAMS);
     Map<String, Object> values = new HashMap<>();
     int number = random.nextInt(100_000);
-    boolean isExtreme = number < 10_000 || number >= 90_000;
-    values.put("title", id < 4 ? null : title(number));
+    boolean isExtreme = number < 25_000 || number >= 75_000;
+    values.put(
+        "title", id < TEAMS ? null : title(titlesGoByTeam ? 15_000 * team + number / 7 : number));
     values.put("public", !isExtreme && random.nextInt(10) == 0);
-    values.put("readers", isExtreme && random.nextInt(8) == 0 ? CROWD : List.of(1L + id % 7));
+    values.put("readers", isExtreme && random.nextInt(20) == 0 ? CROWD : List.of(ME + 1 + id % 7));
     values.putAll(Map.of("team", (long) team, "at", at, "plays", played, "kind", id / 2 % 2L));
     values.put("state", random.nextInt(10) == 0 ? "open" : "done");
     plays.put(id, played);
@@ -88,7 +97,7 @@ final class Office implements AutoCloseable {
       changes.add(link(doc(id), "DENIES", team(folder % TEAMS)));
     }
     for (int i = 0; id < 30 && i < 3; i++) {
-      changes.add(link(user(random.nextInt(4)), "RATED", doc(id)));
+      changes.add(link(user(ME + random.nextInt(4)), "RATED", doc(id)));
     }
   }
 
@@ -123,8 +132,8 @@ final class Office implements AutoCloseable {
             case 2 -> put(doc, Map.of("state", "open", "at", 2L * docs + i));
             case 3 -> put(doc, Map.of("public", true));
             case 4 -> link(doc, "DENIES", team);
-            case 5 -> link(user(0), "MEMBER_OF", team);
-            default -> unlink(user(0), "MEMBER_OF", team(1 + random.nextInt(2)));
+            case 5 -> link(user(ME), "MEMBER_OF", team);
+            default -> unlink(user(ME), "MEMBER_OF", team(1 + random.nextInt(2)));
           });
     }
     write(changes);
@@ -148,7 +157,7 @@ final class Office implements AutoCloseable {
     return new VertexId("Folder", id);
   }
 
-  private static VertexId user(int id) {
+  private static VertexId user(long id) {
     return new VertexId("User", id);
   }
 

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 /** Draws queries and policies of an {@link Office}. */
 final class OfficeQueries {
   static final Map<String, Object> PARAMETERS =
-      Map.of("me", 0L, "f", 0L, "auth.sub", 0L, "auth.teams", List.of(0L, 1L));
+      Map.of("me", Office.ME, "f", 0L, "auth.sub", Office.ME, "auth.teams", List.of(0L, 1L));
 
   private static final String ME = "(:User {id: $auth.sub})";
   private static final String FOLLOWED = "MATCH (me:User {id: $me})-[:FOLLOWS]->(f:Folder)";
@@ -46,11 +46,19 @@ final class OfficeQueries {
   }
 
   String rankingByText() {
+    String isPublic =
+        pick("d.public <> false", "NOT d.public = false", "d.public <> false", "d.public");
     String owned = "(:User {id: $me})-[:MEMBER_OF]->(:Team)-[:OWNS]->(d:Doc)";
     return pick(
             "MATCH (me:User {id: $me}) MATCH (d:Doc)"
-                + " WHERE d.public OR EXISTS { (me)-[:MEMBER_OF]->(:Team)-[:OWNS]->(d) }",
-            "CALL { MATCH (d:Doc) WHERE d.public RETURN d UNION MATCH " + owned + " RETURN d }",
+                + " WHERE "
+                + isPublic
+                + " OR EXISTS { (me)-[:MEMBER_OF]->(:Team)-[:OWNS]->(d) }",
+            "CALL { MATCH (d:Doc) WHERE "
+                + isPublic
+                + " RETURN d UNION MATCH "
+                + owned
+                + " RETURN d }",
             "MATCH (d:Doc)",
             "CALL { MATCH " + owned + " RETURN d UNION ALL MATCH (d:Doc {kind: 1}) RETURN d }",
             "MATCH " + owned)
