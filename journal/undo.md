@@ -36,3 +36,29 @@ The user shares the field of the write's name, after a byte that no UTF-8 has. S
 
 An update's name comes from its text, so `--update` with no end first took back every later run of the same statement too. It also reported success from an archive that ended halfway, and left the bookmark, after which the update skipped the undone rows.
 It now stops where the bookmark is deleted. If the archive doesn't reach that, it deletes the bookmark itself, under a guard that the update has gone no further.
+
+## Taking each element back once
+
+Testers broke the first design in seven ways, all with one cause: it undid commit after commit, knew only values, and cut its work wherever a commit was too large or refused.
+
+| Option | Verdict |
+| --- | --- |
+| Keep undoing commit by commit, with a job for the place | Not built. It mends the second run, but still puts bad values back on the way, and leaves one there if an older commit conflicts |
+| Call a part done if all of it has its old values | Not built. It can't tell the undo's own commit from a deposit that happens to restore the balance |
+| **Work out each element's net change, replay to the archive's end, and mark the undo's own commits** | Built |
+
+The mark is a step that ends a job which doesn't exist, `undo-FIRST-LAST`. It needs no new format, and the archive keeps it. A marked commit cancels the writes of that range, back to the value that it restored.
+Cancelling by range alone was wrong: after `--by bob`, a later `--by ann` found its writes cancelled, and did nothing. Without any cancelling, undoing two ranges one after the other would have become a conflict.
+
+Joining every changed vertex with its changed edges, as before, lets one conflict hold up a hub. Joining none would reopen a load whose truck has gone to another. So a vertex that stays is joined only with an edge that is its only one of a type and direction.
+
+Only the guards of a stage's last part hold when the stage applies, so a part is limited by the 16 MiB of its guards. Guards on the earlier parts would leave seconds in which a write could be overwritten, and reserving the labels would refuse other writers.
+A larger part is undone in halves of its range, so it passes only through states that it really had. An import of 100,000 vertices and 200,000 edges, all connected, went back that way in 41 s on a crowded machine, and a deleted hub with 100,000 edges came back at one revision in 12 s (one run each).
+The cost: such a part of one single commit now stays as a conflict, and so does all that is connected to a conflict among created or deleted vertices. An archive with a gap after the bad commits is refused, since later commits can't be known.
+
+`RandomUndoTest` compares with a model that knows only whole graphs, with constraints, kills and further runs. Its usual 150 seeds passed at once. Six thousand more found four mistakes in the new design:
+
+- a second run took an edge that the first had put back for a later commit's;
+- a deleted vertex's edges went to a newcomer with its id, since the join asked whether the vertex was absent now;
+- a second run drew other parts than the first, since it counted only what was left to do;
+- bad commits that created and deleted an element hid a later bad write to a new one with that id.

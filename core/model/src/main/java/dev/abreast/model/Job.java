@@ -28,6 +28,9 @@ public record Job(
   /** Stands for the token of a job that doesn't exist. */
   public static final String NO_TOKEN = "";
 
+  /** Begins the name of each PostgreSQL follower's job. */
+  public static final String FOLLOWER_PREFIX = "follow-";
+
   public static String newToken() {
     return UUID.randomUUID().toString();
   }

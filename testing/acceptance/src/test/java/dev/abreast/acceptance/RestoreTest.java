@@ -16,6 +16,8 @@ import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Constraint;
 import dev.abreast.model.Definition;
+import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.JobStep;
 import dev.abreast.model.Member;
@@ -23,6 +25,7 @@ import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
 import dev.abreast.transfer.Http;
 import dev.abreast.transfer.Restore;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -140,6 +143,28 @@ class RestoreTest extends InShell implements Http {
   }
 
   @Test
+  void aRestoreThatLacksAnEdgeFails() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    VertexId doc = new VertexId("Doc", 1);
+    try (Graph saved = docs();
+        Client client = Client.connect("http://" + at(0))) {
+      saved.apply(0, Commit.of(new Change.Link(new EdgeId(doc, "CITES", doc), Update.NONE)));
+      saved.apply(0, List.of(CommitCodec.defining(GUARDED, false)));
+      onDefinitions =
+          json -> {
+            if (!json.contains("visible")) {
+              throw new AbreastException(ErrorCode.UNKNOWN_OUTCOME, "no answer");
+            }
+          };
+      assertThatThrownBy(() -> restore(saved, client, "saved")).hasMessageContaining("no answer");
+      client.commit(Commit.of(new Change.Unlink(new EdgePattern(doc, "CITES", doc)))).join();
+
+      onDefinitions = _ -> {};
+      assertThatThrownBy(() -> restore(saved, client, "saved")).hasMessageContaining("1 edges");
+    }
+  }
+
+  @Test
   void aMissingFileLeavesAFolderAsCutShortAsItWas() throws Exception {
     Path mark = shell.folder.resolve("voter/restoring");
     assertThat(shell.abreast("restore", "misspelt", "--data=voter").exitCode()).isNotZero();
@@ -164,7 +189,10 @@ class RestoreTest extends InShell implements Http {
   }
 
   @Override
-  public byte[] get(String path) {
+  public byte[] get(String path) throws IOException, InterruptedException {
+    if (path.equals("/v1/status")) {
+      return Wire.http(port, path, null).body().getBytes(UTF_8);
+    }
     onListing.run();
     return "{}".getBytes(UTF_8);
   }

@@ -2,7 +2,6 @@ package dev.abreast.cli;
 
 import dev.abreast.graph.Block;
 import dev.abreast.graph.Graph;
-import dev.abreast.graph.Head;
 import dev.abreast.graph.apply.BlockJobSteps;
 import dev.abreast.model.JobStep;
 import dev.abreast.replication.archive.Archive;
@@ -25,31 +24,38 @@ record ArchiveReplay(Archive archive, @Nullable Moment after, Moment until) {
 
   /** Returns the range in words. {@code missing} hears of each stretch that the archive lacks. */
   String run(Visitor visitor, Consumer<String> missing) throws IOException {
+    try (Graph last = toEnd(visitor, missing)) {
+      return "after %s, up to %s"
+          .formatted(
+              after == null ? Moment.describe(archive.spans().getFirst().start()) : after,
+              until.includes(last.head()) ? Moment.describe(last.head()) : until);
+    }
+  }
+
+  /** The same, but it returns the graph as far as it came, for the caller to close. */
+  Graph toEnd(Visitor visitor, Consumer<String> missing) throws IOException {
     archive.requireStartBy(until);
     List<Span> spans = after == null ? archive.spans() : archive.spansFrom(after);
-    Head end = spans.getFirst().start();
-    for (Span span : spans) {
-      if (!until.isSettledBy(end)) {
-        if (!span.start().equals(end)) {
-          missing.accept(Archive.describeGap(end, span.start()));
+    Graph graph = replay(spans.getFirst(), visitor);
+    for (Span span : spans.subList(1, spans.size())) {
+      if (!until.isSettledBy(graph.head())) {
+        if (!span.start().equals(graph.head())) {
+          missing.accept(Archive.describeGap(graph.head(), span.start()));
         }
-        end = replay(span, visitor);
+        graph.close();
+        graph = replay(span, visitor);
       }
     }
     Moment latest = until.equals(NO_END) ? after : until;
-    if (latest != null && !latest.isSettledBy(end)) {
-      missing.accept(Archive.describeEnd(end, latest));
+    if (latest != null && !latest.isSettledBy(graph.head())) {
+      missing.accept(Archive.describeEnd(graph.head(), latest));
     }
-    return "after %s, up to %s"
-        .formatted(
-            after == null ? Moment.describe(spans.getFirst().start()) : after,
-            until.includes(end) ? Moment.describe(end) : until);
+    return graph;
   }
 
-  /** Returns how far it came. */
-  private Head replay(Span span, Visitor visitor) throws IOException {
-    try (Graph graph = span.load();
-        BlockStream blocks = span.blocks()) {
+  private Graph replay(Span span, Visitor visitor) throws IOException {
+    try (BlockStream blocks = span.blocks()) {
+      Graph graph = span.load();
       for (Block block; until.includes(graph.head()) && (block = blocks.next()) != null; ) {
         graph.replay(block);
         List<List<JobStep>> steps = BlockJobSteps.of(block);
@@ -62,7 +68,7 @@ record ArchiveReplay(Archive archive, @Nullable Moment after, Moment until) {
           }
         }
       }
-      return graph.head();
+      return graph;
     }
   }
 }

@@ -3,19 +3,17 @@ package dev.abreast.cli;
 import dev.abreast.client.Client;
 import dev.abreast.graph.Graph;
 import dev.abreast.model.AbreastException;
-import dev.abreast.model.Author;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
+import dev.abreast.model.Job;
 import dev.abreast.model.JobStep;
 import dev.abreast.replication.archive.Archive;
 import dev.abreast.replication.archive.Moment;
-import dev.abreast.transfer.Diff;
 import dev.abreast.transfer.DiffSummary;
 import dev.abreast.transfer.Undo;
-import dev.abreast.transfer.UpdateRun;
+import dev.abreast.transfer.UndoneJobs;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
@@ -78,22 +76,19 @@ final class UndoCommand implements Callable<Integer> {
     if (update == null && until.equals(ArchiveReplay.NO_END)) {
       throw new IllegalArgumentException("give --until, or the name of an update with --update");
     }
+    if ("".equals(by) || "".equals(update)) {
+      throw new IllegalArgumentException("--by and --update need a name that is not empty");
+    }
     Archive archive = Archive.open(folder);
-    UpdateRun run =
-        update != null && until.equals(ArchiveReplay.NO_END) ? new UpdateRun(update) : null;
-    List<Diff> diffs = find(archive, run);
-    // The archive has grown meanwhile.
-    try (Graph copy = Archive.open(folder).stateAt(null)) {
+    BadCommits bad = new BadCommits(after, until, by, update);
+    try (Graph copy = bad.read(archive)) {
       if (isDryRun) {
-        return undo(diffs, copy, null);
+        return undo(bad, copy, null);
       }
       try (Client client = connection.client(archive.cluster())) {
-        Commit abandonment = run == null ? null : run.abandonment();
-        if (abandonment != null) {
-          abandon(abandonment, client);
-        }
+        bad.readFeed(client, copy.revision());
         return undo(
-            diffs,
+            bad,
             copy,
             commit -> {
               var _ = client.commit(commit).join();
@@ -102,68 +97,50 @@ final class UndoCommand implements Callable<Integer> {
     }
   }
 
-  /** An update that kept its bookmark would later go on after the rows that were undone. */
-  private static void abandon(Commit abandonment, Client client) throws IOException {
+  private int undo(BadCommits bad, Graph copy, @Nullable Consumer<Commit> cluster)
+      throws IOException {
+    Undo undo = new Undo(bad.writes, copy, cluster, this::printConflict, System.err::println);
+    abandon(bad.jobs, copy, undo);
+    System.out.print(describe(undo.run(), isDryRun));
+    if (conflicts > 0) {
+      System.out.printf("Conflicts, whose rows stay as they are: %,d%n", conflicts);
+    }
+    List<String> closing = bad.jobs.closingJobs(copy);
+    if (!closing.isEmpty() && conflicts == 0) {
+      undo.commit(Commit.of().withJobSteps(closing.stream().map(JobStep.End::new).toList()));
+    } else if (!closing.isEmpty()) {
+      System.err.println(
+          "Rows of an unfinished load are left, so the graph stays closed. Open it with: "
+              + Job.commandToAbandon(closing));
+    }
+    Exit.requireWritten();
+    return conflicts == 0 ? Exit.OK : Exit.FAILED;
+  }
+
+  private void abandon(UndoneJobs jobs, Graph copy, Undo undo) throws IOException {
+    String names = String.join(", ", jobs.unfinished());
+    if (names.isEmpty()) {
+      return;
+    }
     try {
-      var _ = client.commit(abandonment).join();
+      undo.commit(jobs.abandonment(copy));
     } catch (CompletionException e) {
       if (e.getCause() instanceof AbreastException refusal
           && refusal.code() == ErrorCode.GUARD_FAILED) {
         throw new IOException(
-            "the update has gone further than the archive. Stop it if it still runs, let the archive catch up, and try again. Nothing was changed");
+            "the job %s has gone further than the archive. Stop it if it still runs, let the archive catch up, and try again. Nothing was changed"
+                .formatted(names));
       }
       throw e;
     }
-    System.err.println("The update had not finished. If you run it again, it starts afresh");
+    System.err.printf(
+        "The unfinished job %s %s abandoned. If you run its command again, that starts afresh, also on rows that this doesn't undo%n",
+        names, isDryRun ? "would be" : "is");
   }
 
-  private List<Diff> find(Archive archive, @Nullable UpdateRun run) throws IOException {
-    List<Diff> diffs = new ArrayList<>();
-    List<String> missing = new ArrayList<>();
-    String range =
-        new ArchiveReplay(archive, after, until)
-            .run(
-                (graph, revision, _, steps) -> {
-                  if ((run == null || run.takes(graph, revision, steps))
-                      && isChosen(graph, revision, steps)) {
-                    diffs.add(new Diff(graph, revision));
-                  }
-                },
-                missing::add);
-    if (!missing.isEmpty()) {
-      throw new IOException(String.join("; ", missing) + ". Nothing was changed");
-    }
-    diffs.removeIf(Diff::isEmpty);
-    if (diffs.isEmpty()) {
-      throw new AbreastException(
-          ErrorCode.BAD_REQUEST, "no such commit changed a vertex or an edge " + range);
-    }
-    System.err.printf("Commits to undo %s: %,d%n", range, diffs.size());
-    return diffs;
-  }
-
-  private boolean isChosen(Graph graph, long revision, List<JobStep> steps) {
-    Author author = graph.authorOf(revision);
-    return (by == null || by.equals(author.subject()) || by.equals(author.user()))
-        && (update == null || Diff.isOfUpdate(graph, revision, steps, update));
-  }
-
-  private int undo(List<Diff> diffs, Graph copy, @Nullable Consumer<Commit> cluster)
-      throws IOException {
-    Undo undo =
-        new Undo(
-            copy,
-            cluster,
-            line -> {
-              conflicts++;
-              System.out.println("CONFLICT  " + Table.plain(line));
-            });
-    System.out.print(describe(undo.run(diffs, System.err::println), isDryRun));
-    if (conflicts > 0) {
-      System.out.printf("Conflicts, whose rows stay as they are: %,d%n", conflicts);
-    }
-    Exit.requireWritten();
-    return conflicts == 0 ? Exit.OK : Exit.FAILED;
+  private void printConflict(String line) {
+    conflicts++;
+    System.out.println("CONFLICT  " + Table.plain(line));
   }
 
   static String describe(DiffSummary summary, boolean isDryRun) {

@@ -48,7 +48,6 @@ record Bookmark(
     boolean mayLackNullMarks,
     boolean hasAddedMarks,
     boolean mayUnlink) {
-  static final String JOB_PREFIX = "follow-";
   static final String UNMARKED = "unmarked";
   static final String USERS_VERTICES = "own_vertices";
   static final String MAY_TRUNCATE = "may_truncate";
@@ -146,7 +145,7 @@ record Bookmark(
   }
 
   static String jobOf(String name) {
-    return JOB_PREFIX + name;
+    return Job.FOLLOWER_PREFIX + name;
   }
 
   /** Holds while the job is at {@code place} in this attempt's copy. */

@@ -3,6 +3,7 @@ package dev.abreast.transfer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.VertexId;
 import dev.abreast.protocol.ValueJson;
 import dev.abreast.transfer.Elements.State;
 import java.util.ArrayList;
@@ -28,11 +29,12 @@ public final class DiffSummary {
   private final Map<String, Kind> kinds = new TreeMap<>();
 
   void add(Diff diff) {
-    diff.vertices.forEach((id, edit) -> add(id.label() + " vertices", id, edit));
-    diff.edges.forEach((id, edit) -> add(id.type() + " edges", id, edit));
+    diff.forEach(this::add);
   }
 
-  private void add(String elements, Object id, Edit edit) {
+  void add(Object id, Edit edit) {
+    String elements =
+        id instanceof EdgeId edge ? edge.type() + " edges" : ((VertexId) id).label() + " vertices";
     List<String> names = new ArrayList<>(edit.properties());
     edit.labels().forEach(label -> names.add(":" + label));
     String what =

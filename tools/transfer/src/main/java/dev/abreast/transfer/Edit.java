@@ -1,6 +1,8 @@
 package dev.abreast.transfer;
 
 import dev.abreast.transfer.Elements.State;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,6 +34,17 @@ record Edit(@Nullable State before, @Nullable State after) {
 
   boolean deletes() {
     return after == null;
+  }
+
+  /** Those that differ between the states. Its existence comes last. */
+  List<Cell> cells() {
+    List<Cell> cells = new ArrayList<>();
+    properties().forEach(name -> cells.add(new Cell(Cell.Kind.PROPERTY, name)));
+    labels().forEach(name -> cells.add(new Cell(Cell.Kind.LABEL, name)));
+    if (creates() || deletes()) {
+      cells.add(Cell.EXISTENCE);
+    }
+    return cells;
   }
 
   /** The names of the properties in either state. */

@@ -5,7 +5,9 @@ import dev.abreast.graph.Direction;
 import dev.abreast.graph.Name;
 import dev.abreast.graph.Snapshot;
 import dev.abreast.model.EdgeId;
+import dev.abreast.model.EdgePattern;
 import dev.abreast.model.VertexId;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -13,7 +15,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the vertices and edges of one revision by their ids. */
-record Elements(Snapshot snapshot) {
+final class Elements {
   /** What a vertex or an edge holds. The labels are those besides the first. */
   record State(Map<String, Object> properties, Set<String> labels) {}
 
@@ -27,6 +29,17 @@ record Elements(Snapshot snapshot) {
 
   static final Direction[] DIRECTIONS = {Direction.OUT, Direction.IN};
 
+  private static final int FEW_PARALLEL = 16;
+
+  private final Snapshot snapshot;
+
+  /** Nothing finds an edge by its key, so many parallel ones are read only once. */
+  private final Map<EdgePattern, Map<String, State>> manyParallel = new HashMap<>();
+
+  Elements(Snapshot snapshot) {
+    this.snapshot = snapshot;
+  }
+
   @Nullable State of(VertexId id) {
     int vertex = find(id);
     return vertex == Snapshot.NONE
@@ -34,22 +47,35 @@ record Elements(Snapshot snapshot) {
         : new State(snapshot.vertexProperties(vertex), new TreeSet<>(snapshot.otherLabels(vertex)));
   }
 
-  @Nullable State of(EdgeId id) {
-    for (Cursor edges = parallelTo(id); edges.next(); ) {
-      if (snapshot.key(edges.edge()).equals(id.key())) {
-        return new State(snapshot.edgeProperties(edges.edge()), Set.of());
-      }
-    }
-    return null;
+  boolean has(VertexId id) {
+    return find(id) != Snapshot.NONE;
   }
 
-  /** How many properties the edges with the same ends and type have together. */
-  long propertiesParallelTo(EdgeId id) {
-    long count = 0;
-    for (Cursor edges = parallelTo(id); edges.next(); ) {
-      count += snapshot.edgeProperties(edges.edge()).size();
+  @Nullable State of(EdgeId id) {
+    return parallelTo(id).get(id.key());
+  }
+
+  /** The edges with the same ends and type, by key. */
+  Map<String, State> parallelTo(EdgeId id) {
+    var pair = new EdgePattern(id.from(), id.type(), id.to());
+    Map<String, State> known = manyParallel.get(pair);
+    if (known != null) {
+      return known;
     }
-    return count;
+    Map<String, State> found = new HashMap<>();
+    int from = find(id.from());
+    int to = find(id.to());
+    if (from != Snapshot.NONE && to != Snapshot.NONE) {
+      Cursor edges = snapshot.edgesBetween(from, Name.ofAny(id.type()), to, new Cursor());
+      while (edges.next()) {
+        State state = new State(snapshot.edgeProperties(edges.edge()), Set.of());
+        found.put(snapshot.key(edges.edge()), state);
+      }
+    }
+    if (found.size() > FEW_PARALLEL) {
+      manyParallel.put(pair, found);
+    }
+    return found;
   }
 
   /** At most so many of them. */
@@ -64,14 +90,6 @@ record Elements(Snapshot snapshot) {
       }
     }
     return found;
-  }
-
-  private Cursor parallelTo(EdgeId id) {
-    int from = find(id.from());
-    int to = find(id.to());
-    return from == Snapshot.NONE || to == Snapshot.NONE
-        ? new Cursor().openNothing()
-        : snapshot.edgesBetween(from, Name.ofAny(id.type()), to, new Cursor());
   }
 
   private int find(VertexId id) {

@@ -16,6 +16,7 @@ import dev.abreast.transfer.Elements.State;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,10 +36,15 @@ final class Preconditions {
   private static final String EDGE_HAS_MORE =
       "WITH row, given, sum(size(keys(x))) AS properties WHERE properties <> given";
 
-  private static final String HAS_NO_NAN = "WHERE coalesce(x[given] = x[given], true)";
+  private static final String HAS_OTHER_NANS =
+      """
+      WITH row, given, count(CASE WHEN x[given[0]] <> x[given[0]] THEN 1 END) AS nans
+      WHERE nans <> given[1]\
+      """;
 
   private final Elements copy;
   private final Set<Guard> guards = new LinkedHashSet<>();
+  private final Set<EdgePattern> countedPairs = new HashSet<>();
   private final Map<String, Set<List<Object>>> rowsByQuery = new LinkedHashMap<>();
 
   private Preconditions(Elements copy) {
@@ -58,9 +64,11 @@ final class Preconditions {
     switch (change) {
       case Change.Put(VertexId id, var update) -> require(id, copy.of(id), update.set().keySet());
       case Change.Link(EdgeId id, var update) -> {
-        State state = copy.of(id);
-        require(
-            new EdgePattern(id.from(), id.type(), id.to(), id.key()), state, update.set().keySet());
+        // An end that is absent has a guard of its own, which stands for its edges too.
+        if (copy.has(id.from()) && copy.has(id.to())) {
+          var edge = new EdgePattern(id.from(), id.type(), id.to(), id.key());
+          require(edge, copy.of(id), update.set().keySet());
+        }
         requireNoneIfNone(id, Direction.OUT, new EdgePattern(id.from(), id.type(), null));
         requireNoneIfNone(id, Direction.IN, new EdgePattern(null, id.type(), id.to()));
       }
@@ -71,7 +79,8 @@ final class Preconditions {
   }
 
   private void requireNoneIfNone(EdgeId id, Direction direction, EdgePattern any) {
-    if (copy.edges(Adjacency.of(id, direction), 1).isEmpty()) {
+    Adjacency end = Adjacency.of(id, direction);
+    if (copy.has(end.vertex()) && copy.edges(end, 1).isEmpty()) {
       guards.add(new Guard.Absent(any));
     }
   }
@@ -89,12 +98,14 @@ final class Preconditions {
   }
 
   private void requireWhole(EdgePattern edge) {
-    VertexId from = requireNonNull(edge.from());
-    VertexId to = requireNonNull(edge.to());
-    EdgeId id = new EdgeId(from, edge.type(), to, requireNonNull(edge.key()));
+    EdgeId id = idOf(edge);
     State state = copy.of(id);
     require(edge, state, state == null ? Set.of() : state.properties().keySet());
-    requireNot(edge, EDGE_HAS_MORE, copy.propertiesParallelTo(id));
+    if (countedPairs.add(new EdgePattern(id.from(), id.type(), id.to()))) {
+      long properties =
+          copy.parallelTo(id).values().stream().mapToLong(each -> each.properties().size()).sum();
+      requireNot(edge, EDGE_HAS_MORE, properties);
+    }
   }
 
   /** An edge stands for all that have its ends and its type. */
@@ -130,6 +141,22 @@ final class Preconditions {
         : (value instanceof Double number && number.isNaN());
   }
 
+  private long countNans(Target target, String name) {
+    return target instanceof EdgePattern edge
+        ? copy.parallelTo(idOf(edge)).values().stream()
+            .filter(state -> hasNan(state.properties().get(name)))
+            .count()
+        : 1;
+  }
+
+  private static EdgeId idOf(EdgePattern edge) {
+    return new EdgeId(
+        requireNonNull(edge.from()),
+        edge.type(),
+        requireNonNull(edge.to()),
+        requireNonNull(edge.key()));
+  }
+
   private void require(Target target, @Nullable State state, Collection<String> properties) {
     if (state == null) {
       guards.add(new Guard.Absent(target));
@@ -139,7 +166,7 @@ final class Preconditions {
     for (String name : properties) {
       Object value = state.properties().get(name);
       if (hasNan(value)) {
-        requireNot(target, HAS_NO_NAN, name);
+        requireNot(target, HAS_OTHER_NANS, List.of(name, countNans(target, name)));
       } else {
         values.put(name, value);
       }

@@ -2,9 +2,13 @@ package dev.abreast.transfer;
 
 import dev.abreast.client.Client;
 import dev.abreast.graph.Cursor;
+import dev.abreast.graph.Direction;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Name;
+import dev.abreast.graph.Snapshot;
+import dev.abreast.graph.memory.Hashes;
 import dev.abreast.model.JobStep;
+import dev.abreast.protocol.ValueJson;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +26,9 @@ import java.util.function.Consumer;
 public final class Restore {
   /** The {@link LoadRecord#note} of a restore that may leave policies even if it loads no data. */
   private static final String WITH_POLICIES = "with policies";
+
+  private static final int POLL_MILLIS = 100;
+  private static final int MOST_POLLS = 600;
 
   private final Graph graph;
   private final Export export;
@@ -86,13 +93,8 @@ public final class Restore {
     Loader loader = new Loader(client, http, run, export.newProgress());
     export.forEachCommit((commit, _) -> Batch.of(commit, 0, _ -> "the backup"), loader::add);
     loader.awaitAll();
-    long after = countVertices();
-    long sent = countSentVertices();
-    if (after < sent) {
-      throw new IOException(
-          "the backup gave %,d vertices, but the cluster now has %,d; unless another client has deleted the rest, restore it again into an empty cluster"
-              .formatted(sent, after));
-    }
+    requireAll("vertices", countSentVertices(), countVertices());
+    requireAll("edges", graph.stats().edges(), countEdges());
     definitions.storeConstraints();
     definitions.storeNames(export.omissions());
     long revision = loader.finish();
@@ -100,6 +102,46 @@ public final class Restore {
     done.make(revision);
     run.release(List.of(), report);
     others.requireNoneAbandoned(client);
+  }
+
+  /**
+   * Stands for a graph that a replay has made. Its digest alone won't do, since the order of its
+   * elements, and so the batches, depend on the backup from which the replay began.
+   */
+  public static String fingerprintOf(Graph graph) {
+    Snapshot snapshot = graph.pinNewest();
+    long order = 0;
+    Cursor edges = new Cursor();
+    for (Cursor vertices = snapshot.vertices(null, new Cursor()); vertices.next(); ) {
+      order = Hashes.combine(order, snapshot.vertexId(vertices.vertex()).hashCode());
+      for (snapshot.edges(vertices.vertex(), null, Direction.OUT, edges); edges.next(); ) {
+        order = Hashes.combine(order, snapshot.edgeId(edges.edge()).hashCode());
+      }
+    }
+    return "%x:%x".formatted(graph.head().digest(), order);
+  }
+
+  private static void requireAll(String elements, long sent, long found) throws IOException {
+    if (found < sent) {
+      throw new IOException(
+          "the backup gave %,d %s, but the cluster now has %,d; unless another client has deleted the rest, restore it again into an empty cluster"
+              .formatted(sent, elements, found));
+    }
+  }
+
+  /** A query would go through all the edges, while a node's status has their number. */
+  private long countEdges() throws IOException, InterruptedException {
+    long loaded = client.query(Map.of()).join().revision();
+    for (int polls = 0; polls < MOST_POLLS; polls++) {
+      if (ValueJson.decode(http.get("/v1/status")) instanceof Map<?, ?> status
+          && status.get("revision") instanceof Long revision
+          && revision >= loaded
+          && status.get("edges") instanceof Long edges) {
+        return edges;
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
+    throw new IOException("the node has not caught up with the restore; run the command again");
   }
 
   private static List<LoadRecord> othersThan(LoadRecord own, List<LoadRecord> all) {
@@ -123,7 +165,7 @@ public final class Restore {
                       : "may hold the policies of another load",
                   others.isEmpty()
                       ? ""
-                      : ". If a restore was interrupted, run it again with the very file that it had; 'abreast jobs' lists it"));
+                      : ". If a restore was interrupted, run it again with the very file that it had, or from an archive that has taken no backup of that revision since; 'abreast jobs' lists it"));
     }
   }
 

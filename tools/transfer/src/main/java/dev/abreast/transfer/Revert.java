@@ -3,190 +3,242 @@ package dev.abreast.transfer;
 import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.Direction;
-import dev.abreast.model.Change;
+import dev.abreast.graph.Graph;
+import dev.abreast.graph.Keys;
+import dev.abreast.model.Constraint;
 import dev.abreast.model.EdgeId;
-import dev.abreast.model.EdgePattern;
-import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
+import dev.abreast.transfer.ElementHistory.NetChange;
 import dev.abreast.transfer.Elements.Adjacency;
 import dev.abreast.transfer.Elements.State;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The changes that take one revision back in a later graph, by a three-way merge. They come in
- * parts, each of which applies whole or not at all: an edge is in one part with an end that the
- * revision also changed, or whose only such edge it was.
+ * Divides what takes bad commits back into parts, each of which applies whole or not at all. These
+ * belong together:
+ *
+ * <ul>
+ *   <li>a vertex that comes back or goes, and its edges, apart from those to vertices that have
+ *       been deleted since;
+ *   <li>a vertex's only edge of a type and direction, what took its place, and what the same commit
+ *       did to the vertex;
+ *   <li>elements that pass a unique value between them.
+ * </ul>
+ *
+ * <p>No other edges are joined through a vertex that stays, or one conflict would hold up a hub.
  */
 final class Revert {
-  /** Changes that belong together, and why they can't be made, if a later commit is in the way. */
-  record Part(List<Change> changes, List<String> conflicts) {}
+  /**
+   * @param elements also those with nothing to take back that bear on the others
+   * @param range from the first bad commit that wrote one of them to the last
+   */
+  record Part(List<Object> elements, List<Reversal> reversals, RevisionRange range) {
+    List<String> conflicts() {
+      return reversals.stream().flatMap(reversal -> reversal.conflicts().stream()).toList();
+    }
+  }
 
-  private final Diff diff;
+  /** The hash may join too much, which only makes a part larger. */
+  private record UniqueValue(Constraint constraint, long hash) {}
+
+  private final BadWrites writes;
+  private final RevisionRange range;
   private final Elements now;
-  private final Map<Object, Part> byElement = new LinkedHashMap<>();
+  private final Map<Object, List<Long>> revisionsOf = new LinkedHashMap<>();
+  private final Map<Object, Reversal> reversals = new HashMap<>();
 
-  /** A union-find forest of vertices and edges. */
+  /** The vertices that the bad commits created or deleted. */
+  private final Set<Object> comeOrGo = new HashSet<>();
+
+  /** The edges that the bad commits wrote, and left in place. */
+  private final Set<EdgeId> edgesLeft = new HashSet<>();
+
+  private final Map<Adjacency, List<EdgeId>> edgesAt = new LinkedHashMap<>();
+
+  /** A union-find forest of elements, adjacencies and unique values. */
   private final Map<Object, Object> parents = new HashMap<>();
 
-  private Revert(Diff diff, Elements now) {
-    this.diff = diff;
+  private Revert(BadWrites writes, RevisionRange range, Elements now) {
+    this.writes = writes;
+    this.range = range;
     this.now = now;
   }
 
-  /** A part that restores a vertex comes before those of its edges. */
-  static List<Part> of(Diff diff, Elements now) {
-    Revert revert = new Revert(diff, now);
-    diff.vertices.forEach(revert::addVertex);
-    diff.edges.forEach(revert::addEdge);
-    Map<Object, Part> parts = new LinkedHashMap<>();
-    for (boolean isFirst : new boolean[] {true, false}) {
-      revert.byElement.forEach((element, own) -> {
-        if (revert.isRestored(element) == isFirst) {
-          Part part = parts.computeIfAbsent(revert.root(element), _ -> emptyPart());
-          part.changes.addAll(own.changes);
-          part.conflicts.addAll(own.conflicts);
-        }
-      });
+  /** The parts that take back the writes of a range to some elements, in the newest revision. */
+  static List<Part> of(
+      BadWrites writes, Collection<Object> elements, RevisionRange range, Graph copy) {
+    Revert revert = new Revert(writes, range, new Elements(copy.pinNewest()));
+    elements.forEach(element -> revert.add(element, writes.netChangeOf(element, range)));
+    revert.edgesAt.forEach(revert::joinAt);
+    Collection<Constraint> constraints = copy.definitions().constraints().values();
+    for (Reversal reversal : revert.reversals.values()) {
+      revert.requireNoLaterEdge(reversal);
+      constraints.forEach(constraint -> revert.joinByUniqueValue(reversal, constraint));
     }
-    return List.copyOf(parts.values());
+    return revert.parts();
   }
 
-  private void addVertex(VertexId id, Edit edit) {
-    State state = now.of(id);
-    if (!edit.creates()) {
-      Update update = restoring(id, edit, state);
-      if (update != null) {
-        partOf(id).changes.add(new Change.Put(id, update));
-      }
-    } else if (state != null) {
-      partOf(id).changes.add(new Change.Delete(id));
-      requireUnchanged(id, edit, state);
-      if (hasLaterEdge(id)) {
-        conflict(id, "has got an edge since");
-      }
-    }
-  }
-
-  private boolean hasLaterEdge(VertexId id) {
-    for (Direction direction : Elements.DIRECTIONS) {
-      Set<EdgeId> edges = now.edges(new Adjacency(id, null, direction), diff.edges.size() + 1);
-      if (!edges.stream().allMatch(diff.edges::containsKey)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void addEdge(EdgeId id, Edit edit) {
-    State state = now.of(id);
-    if (edit.creates()) {
-      if (state == null) {
-        return;
-      }
-      partOf(id)
-          .changes
-          .add(new Change.Unlink(new EdgePattern(id.from(), id.type(), id.to(), id.key())));
-      requireUnchanged(id, edit, state);
-    } else {
-      Update update = restoring(id, edit, state);
-      if (update == null) {
-        return;
-      }
-      partOf(id).changes.add(new Change.Link(id, update));
-      if (state == null && (isLost(id.from()) || isLost(id.to()))) {
-        // A deletion would have taken the edge along, so it needn't hold up its other end.
-        conflict(id, "has an end that was deleted since");
-        return;
-      }
-    }
-    for (Direction direction : Elements.DIRECTIONS) {
-      joinEnd(id, edit.deletes() && state == null, Adjacency.of(id, direction));
-    }
-  }
-
-  private void joinEnd(EdgeId id, boolean isRestored, Adjacency end) {
-    VertexId vertex = end.vertex();
-    // A vertex comes back even if some of its edges can't.
-    if (isRestored(vertex)) {
+  private void add(Object element, NetChange net) {
+    if (net.revisions().isEmpty()) {
       return;
     }
-    Set<EdgeId> left = diff.replacements.get(end);
-    if (left != null && isRestored && !now.edges(end, left.size() + 1).equals(left)) {
-      conflict(vertex, "has had its " + end.type() + " edge changed since");
+    revisionsOf.put(element, net.revisions());
+    State state = element instanceof EdgeId edge ? now.of(edge) : now.of((VertexId) element);
+    Reversal reversal = Reversal.of(element, net, state);
+    if (reversal != null) {
+      reversals.put(element, reversal);
     }
-    if (left != null || diff.vertices.containsKey(vertex)) {
-      parents.put(root(id), root(vertex));
+    if (!(element instanceof EdgeId edge)) {
+      if (net.before().containsKey(Cell.EXISTENCE)) {
+        comeOrGo.add(element);
+      }
+      return;
+    }
+    long first = net.revisions().getFirst();
+    if (reversal != null
+        && reversal.restores()
+        && (writes.wasDeletedAfter(edge.from(), first)
+            || writes.wasDeletedAfter(edge.to(), first))) {
+      // The deletion would have taken the edge along, so it needn't hold up its other end.
+      reversal.addConflict("has an end that was deleted since");
+      return;
+    }
+    if (net.before().containsKey(Cell.EXISTENCE) ? !net.deletes() : state != null) {
+      edgesLeft.add(edge);
+    }
+    for (Direction direction : Elements.DIRECTIONS) {
+      edgesAt.computeIfAbsent(Adjacency.of(edge, direction), _ -> new ArrayList<>(1)).add(edge);
     }
   }
 
-  private boolean isRestored(Object element) {
-    return element instanceof VertexId id
-        && diff.vertices.containsKey(id)
-        && diff.vertices.get(id).deletes()
-        && now.of(id) == null;
-  }
-
-  private boolean isLost(VertexId end) {
-    return now.of(end) == null && !isRestored(end);
-  }
-
-  /** Null if the element is as it was before. */
-  private @Nullable Update restoring(Object id, Edit edit, @Nullable State state) {
-    State before = requireNonNull(edit.before());
-    State after = edit.after();
-    if (after == null && state != null && !state.equals(before)) {
-      conflict(id, "was created again since");
-    } else if (after != null && state == null) {
-      conflict(id, "was deleted since");
+  private void joinAt(Adjacency end, List<EdgeId> edges) {
+    Reversal vertex = reversals.get(end.vertex());
+    if (vertex == null || !comeOrGo.contains(end.vertex())) {
+      joinOnlyEdge(end, edges);
+      return;
     }
-    Map<String, @Nullable Object> set = new TreeMap<>();
-    for (String name : edit.properties()) {
-      Object value = state == null ? null : state.properties().get(name);
-      if (!Objects.equals(value, before.properties().get(name))) {
-        set.put(name, before.properties().get(name));
-        if (after != null
-            && state != null
-            && !Objects.equals(value, after.properties().get(name))) {
-          conflict(id, "has had its " + name + " changed since");
+    edges.forEach(edge -> join(edge, end.vertex()));
+    if (vertex.removes() && !select(edges, Reversal::restores).isEmpty()) {
+      vertex.addConflict("has had an edge of another commit");
+    }
+  }
+
+  private void joinOnlyEdge(Adjacency end, List<EdgeId> edges) {
+    LongSummaryStatistics written = revisions(edges).summaryStatistics();
+    int before = writes.degreeOf(end, written.getMin()).before();
+    int after = writes.degreeOf(end, written.getMax()).after();
+    // This goes by the bad commits alone, so that a second run finds the same parts.
+    long deleted = edges.stream().filter(edge -> writes.countChangeOf(edge, range) < 0).count();
+    long created = edges.stream().filter(edge -> writes.countChangeOf(edge, range) > 0).count();
+    boolean isReplaced = before == 1 && deleted == 1;
+    boolean isSingle = before <= 1 && after <= 1 && deleted <= 1 && created <= 1;
+    if (!isReplaced && !isSingle) {
+      return;
+    }
+    edges.forEach(edge -> join(edge, end));
+    List<Long> ofVertex = revisionsOf.getOrDefault(end.vertex(), List.of());
+    if (revisions(edges).anyMatch(at -> Collections.binarySearch(ofVertex, at) >= 0)) {
+      join(end, end.vertex());
+    }
+    Set<EdgeId> left = edges.stream().filter(edgesLeft::contains).collect(Collectors.toSet());
+    List<Reversal> restored = select(edges, Reversal::restores);
+    if (isReplaced && !restored.isEmpty() && !now.edges(end, left.size() + 1).equals(left)) {
+      restored
+          .getFirst()
+          .conflicts()
+          .add("%s has had its %s edge changed since".formatted(end.vertex(), end.type()));
+    }
+  }
+
+  private void requireNoLaterEdge(Reversal reversal) {
+    if (!reversal.removes() || !(reversal.element() instanceof VertexId vertex)) {
+      return;
+    }
+    for (Direction direction : Elements.DIRECTIONS) {
+      for (EdgeId edge : now.edges(new Adjacency(vertex, null, direction), reversals.size() + 1)) {
+        Reversal ofEdge = reversals.get(edge);
+        if (ofEdge == null || !ofEdge.removes()) {
+          reversal.addConflict("has got an edge since");
+          return;
         }
       }
     }
-    Map<String, Boolean> labels = new TreeMap<>();
-    for (String label : edit.labels()) {
-      if ((state != null && state.labels().contains(label)) != before.labels().contains(label)) {
-        labels.put(label, before.labels().contains(label));
+  }
+
+  private void joinByUniqueValue(Reversal reversal, Constraint constraint) {
+    UniqueValue held = uniqueValueOf(reversal.element(), reversal.now(), constraint);
+    UniqueValue wanted = uniqueValueOf(reversal.element(), reversal.target(), constraint);
+    if (held != null && !held.equals(wanted)) {
+      join(reversal.element(), held);
+    }
+    if (wanted != null && !wanted.equals(held)) {
+      join(reversal.element(), wanted);
+    }
+  }
+
+  private static @Nullable UniqueValue uniqueValueOf(
+      Object element, @Nullable State state, Constraint constraint) {
+    if (state == null
+        || !(constraint.demand() instanceof Constraint.Unique unique)
+        || constraint.isOfEdges() != element instanceof EdgeId) {
+      return null;
+    }
+    String name = element instanceof EdgeId edge ? edge.type() : ((VertexId) element).label();
+    if (!name.equals(constraint.subject()) && !state.labels().contains(constraint.subject())) {
+      return null;
+    }
+    List<@Nullable Object> values = new ArrayList<>();
+    for (String property : unique.properties()) {
+      values.add(
+          element instanceof VertexId vertex && property.equals("id")
+              ? vertex.id()
+              : state.properties().get(property));
+    }
+    return values.contains(null) ? null : new UniqueValue(constraint, Keys.hashOfGroup(values));
+  }
+
+  private List<Part> parts() {
+    Map<Object, List<Object>> byRoot = new LinkedHashMap<>();
+    for (Object element : revisionsOf.keySet()) {
+      byRoot.computeIfAbsent(root(element), _ -> new ArrayList<>(1)).add(element);
+    }
+    List<Part> parts = new ArrayList<>();
+    for (List<Object> elements : byRoot.values()) {
+      List<Reversal> own = select(elements, _ -> true);
+      if (!own.isEmpty()) {
+        LongSummaryStatistics written = revisions(elements).summaryStatistics();
+        parts.add(new Part(elements, own, new RevisionRange(written.getMin(), written.getMax())));
       }
     }
-    boolean isDone =
-        state != null
-            && (after == null ? state.equals(before) : (set.isEmpty() && labels.isEmpty()));
-    return isDone ? null : new Update(set, Map.of(), false, false, labels);
+    return parts;
   }
 
-  private void requireUnchanged(Object id, Edit creation, State state) {
-    if (!state.equals(creation.after())) {
-      conflict(id, "was changed since");
-    }
+  private List<Reversal> select(List<?> elements, Predicate<Reversal> test) {
+    return elements.stream().map(reversals::get).filter(Objects::nonNull).filter(test).toList();
   }
 
-  private void conflict(Object id, String what) {
-    partOf(id).conflicts.add(DiffSummary.nameOf(id) + " " + what);
+  private LongStream revisions(List<?> elements) {
+    return elements.stream()
+        .flatMap(element -> requireNonNull(revisionsOf.get(element)).stream())
+        .mapToLong(Long::longValue);
   }
 
-  private Part partOf(Object element) {
-    return byElement.computeIfAbsent(element, _ -> emptyPart());
-  }
-
-  private static Part emptyPart() {
-    return new Part(new ArrayList<>(1), new ArrayList<>(0));
+  private void join(Object one, Object other) {
+    parents.put(root(one), root(other));
   }
 
   private Object root(Object element) {

@@ -1,216 +1,287 @@
 package dev.abreast.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.abreast.graph.Cursor;
-import dev.abreast.graph.Direction;
-import dev.abreast.graph.Graph;
-import dev.abreast.graph.Snapshot;
-import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
-import dev.abreast.model.Committed;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
-import dev.abreast.model.Failure;
-import dev.abreast.model.Member;
 import dev.abreast.model.Update;
 import dev.abreast.model.VertexId;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 class UndoTest {
   private static final String LOADS =
       "UNWIND [1, 2] AS n CREATE (:Load {id: n, status: 'open'})-[:ON {at: n}]->(:Truck {id: n})";
   private static final String CANCEL = "MATCH (l:Load)-[e:ON]->() SET l.status = 'off' DELETE e";
 
-  @AutoClose private final Graph cluster = new Graph();
-  @AutoClose private final Graph copy = new Graph();
-  private final List<Diff> bad = new ArrayList<>();
-  private final List<String> conflicts = new ArrayList<>();
+  /** Five of these fit a vertex, but no request. */
+  private static final String LONG_AS_JSON = "\u0001".repeat(700_000);
 
-  static IntStream seeds() {
-    int first = Integer.getInteger("firstSeed", 0);
-    return IntStream.range(first, first + Integer.getInteger("seeds", 60));
-  }
-
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void withNoLaterCommitTheGraphIsAsBefore(int seed) {
-    Random random = new Random(seed);
-    IntStream.range(0, 30).forEach(_ -> good(draw(random)));
-    Set<Object> before = facts(cluster);
-    IntStream.range(0, 6).forEach(_ -> bad(draw(random)));
-
-    undo();
-
-    assertThat(conflicts).isEmpty();
-    assertThat(facts(cluster)).isEqualTo(before);
-  }
-
-  /** With an odd seed, the later commits come after the copy was made. */
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void noValueOfALaterCommitIsLost(int seed) {
-    Random random = new Random(seed);
-    IntStream.range(0, 30).forEach(_ -> good(draw(random)));
-    IntStream.range(0, 4).forEach(_ -> bad(draw(random)));
-    Set<Object> before = facts(cluster);
-    for (int i = 0; i < 4; i++) {
-      Commit later = draw(random);
-      (seed % 2 == 0 ? Stream.of(cluster, copy) : Stream.of(cluster))
-          .forEach(graph -> new LocalGraph(graph).apply(later));
-    }
-    List<Object> written =
-        facts(cluster).stream()
-            .filter(fact -> fact instanceof Property && !before.contains(fact))
-            .toList();
-
-    undo();
-
-    assertThat(facts(cluster).containsAll(written)).isTrue();
-  }
+  @AutoClose private final UndoScene scene = new UndoScene();
 
   @Test
   void aLoadStaysOffATruckThatHasTakenAnother() {
-    good(cypher(LOADS));
-    bad(cypher(CANCEL));
-    good(cypher("MATCH (t:Truck {id: 1}) CREATE (:Load {id: 3})-[:ON]->(t)"));
-    good(cypher("MATCH (l:Load {id: 2}) SET l.kg = 5"));
+    scene.good(LOADS);
+    scene.bad(CANCEL);
+    scene.good("MATCH (t:Truck {id: 1}) CREATE (:Load {id: 3})-[:ON]->(t)");
+    scene.good("MATCH (l:Load {id: 2}) SET l.kg = 5");
 
-    undo();
+    scene.undo();
 
-    assertThat(conflicts).singleElement().asString().contains("[\"Truck\",1] has had its ON edge");
-    assertThat(facts(cluster))
-        .contains(
-            new Property(load(1), "status", "off"),
-            new Property(load(2), "status", "open"),
-            new Property(load(2), "kg", 5L),
-            new Property(on(2), "at", 2L))
-        .doesNotContain(on(1));
+    assertOneConflict("[\"Truck\",1] has had its ON edge");
+    assertThat(scene.content()).containsKey(on(2, 2)).doesNotContainKey(on(1, 1));
+    assertThat(scene.content().get(load(1))).containsEntry("status", "off");
+    assertThat(scene.content().get(load(2))).containsEntry("status", "open").containsKey("kg");
   }
 
   @Test
-  void aHubComesBackThoughOneNeighbourHasGone() {
-    good(cypher("CREATE (t:Truck {id: 1, x: 0.0 / 0.0})"));
-    for (int n = 1; n <= 12_000; n++) {
-      EdgeId on = new EdgeId(load(n), "ON", new VertexId("Truck", 1));
-      good(Commit.of(new Change.Put(load(n), Update.NONE), new Change.Link(on, Update.NONE)));
+  void aVertexStaysDeletedIfOneOfItsEdgesCannotComeBack() {
+    scene.good(LOADS);
+    scene.bad("MATCH (l:Load) DETACH DELETE l");
+    scene.good("MATCH (t:Truck {id: 1}) CREATE (:Load {id: 3})-[:ON]->(t)");
+
+    scene.undo();
+
+    assertOneConflict("[\"Truck\",1] has had its ON edge");
+    assertThat(scene.content()).containsKeys(load(2), on(2, 2)).doesNotContainKey(load(1));
+  }
+
+  @Test
+  void aHubComesBackAtOneRevisionThoughOneNeighbourHasGone() {
+    scene.good("CREATE (t:Truck {id: 1, x: 0.0 / 0.0})");
+    scene.good(each(12_000, n -> List.of(put(load(n), "kg", 1L), link(on(n, 1)))));
+    scene.bad(Commit.of(new Change.Delete(truck(1))));
+    scene.good(Commit.of(new Change.Delete(load(7))));
+    long before = scene.cluster.revision();
+
+    scene.undo();
+
+    assertOneConflict("an end that was deleted");
+    assertThat(scene.cluster.stats().edges()).isEqualTo(11_999);
+    assertThat(scene.cluster.revision()).isEqualTo(before + 1);
+  }
+
+  @Test
+  void oneRefusedRowHoldsUpNoOtherOfItsHub() {
+    scene.constrain("CREATE CONSTRAINT fits FOR (l:Load)-[:ON]->(t) REQUIRE l.kg <= t.kg");
+    scene.good("CREATE (:Truck {id: 1, kg: 20, open: true}), (:Truck {id: 2, kg: 40})");
+    scene.good(each(50, n -> List.of(put(load(n), "kg", 10L), link(on(n, 1)))));
+    scene.bad(
+        "MATCH (l:Load)-[e:ON]->(a), (b:Truck {id: 2}) SET a.open = false DELETE e CREATE (l)-[:ON]->(b)");
+    scene.good("MATCH (l:Load {id: 17}) SET l.kg = 30");
+    scene.mostChanges = 7;
+
+    scene.undo();
+
+    assertOneConflict("does not hold");
+    assertThat(scene.content().keySet().stream().filter(EdgeId.class::isInstance))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(1, 50).mapToObj(n -> on(n, n == 17 ? 2 : 1)).toList());
+    assertThat(scene.content().get(truck(1))).containsEntry("open", true);
+  }
+
+  @Test
+  void aRowGoesOnlyIfTheOneWhoseUniqueValueItTookComesBack() {
+    scene.constrain("CREATE CONSTRAINT plate FOR (t:Truck) REQUIRE t.plate IS UNIQUE");
+    scene.good("UNWIND [1, 2, 3] AS n CREATE (:Truck {id: n, plate: n})");
+    scene.bad("MATCH (t:Truck) CREATE (:Truck {id: t.id + 10, plate: 1.0 * t.plate}) DELETE t");
+    scene.good("MATCH (t:Truck {id: 13}) SET t.km = 40");
+    scene.good("CREATE (:Truck {id: 2, plate: 9})");
+    scene.mostChanges = 1;
+
+    scene.undo();
+
+    assertThat(scene.conflicts).hasSize(2);
+    assertThat(scene.content()).containsOnlyKeys(truck(1), truck(2), truck(12), truck(13));
+  }
+
+  @Test
+  void aLaterCommitConflictsThoughItLeftTheOldValue() {
+    scene.good("CREATE (:Load {id: 1, kg: 100})");
+    scene.bad("MATCH (l:Load) SET l.kg = l.kg - 50");
+    scene.good("MATCH (l:Load) SET l.kg = l.kg + 50");
+
+    scene.undo();
+
+    assertOneConflict("has had its kg changed since");
+  }
+
+  @Test
+  void aNewcomerInheritsNothingWithAnId() {
+    scene.good(LOADS);
+    scene.bad("MATCH (l:Load {id: 1})-[e:ON]->() REMOVE l.status DELETE e");
+    scene.good("MATCH (l:Load {id: 1}) DELETE l");
+    scene.good("CREATE (:Load {id: 1})");
+    var before = scene.content();
+
+    scene.undo();
+
+    assertThat(scene.conflicts).hasSize(2);
+    assertThat(scene.content()).isEqualTo(before);
+  }
+
+  @Test
+  void aNewcomerDoesNotGetTheEdgesOfADeletedVertex() {
+    scene.good(LOADS);
+    scene.bad("MATCH (l:Load {id: 1}) DETACH DELETE l");
+    scene.good("CREATE (:Load {id: 1, status: 'open'})");
+
+    scene.undo();
+
+    assertOneConflict("was created again since");
+    assertThat(scene.content()).doesNotContainKey(on(1, 1));
+  }
+
+  @Test
+  void rangesCanBeUndoneOneAfterAnotherAndAnUndoCanBeUndone() {
+    scene.good(LOADS);
+    var first = scene.content();
+    long older = scene.bad("MATCH (l:Load) SET l.status = 'late'");
+    long newer = scene.bad("MATCH (l:Load) DETACH DELETE l");
+
+    scene.undo(Set.of(newer));
+    scene.undo(Set.of(older));
+    assertThat(scene.conflicts).isEmpty();
+    assertThat(scene.content()).isEqualTo(first);
+
+    scene.undo(Set.of(scene.cluster.revision()));
+    assertThat(scene.content().get(load(1))).containsEntry("status", "late");
+    scene.undo(Set.of(older));
+    assertThat(scene.conflicts).isEmpty();
+    assertThat(scene.content()).isEqualTo(first);
+  }
+
+  @Test
+  void anEdgeThatAnInterruptedRunHasPutBackIsNoLaterOne() {
+    scene.good("CREATE (:Load {id: 1})-[:ON]->(:Truck {id: 1})<-[:ON]-(:Load {id: 2})");
+    var first = scene.content();
+    scene.bad("MATCH (:Load {id: 1})-[e]->() DELETE e");
+    scene.bad("MATCH (:Load {id: 2})-[e]->() DELETE e");
+    scene.bad("MATCH (l:Load {id: 1}), (t:Truck) CREATE (l)-[:ON]->(:Truck {id: 2})");
+    scene.mostChanges = 1;
+    scene.commitsUntilKill = 1;
+    assertThatThrownBy(scene::undo).isInstanceOf(UndoScene.Killed.class);
+
+    scene.undo();
+
+    assertThat(scene.conflicts).isEmpty();
+    assertThat(scene.content()).isEqualTo(first);
+  }
+
+  @Test
+  void anUndoOfSomeCommitsOfARangeLeavesTheOthersToBeUndone() {
+    scene.good(LOADS);
+    var first = scene.content();
+    long bob = scene.bad("MATCH (t:Truck) SET t.km = 1");
+    long ann = scene.bad("MATCH (l:Load) SET l.status = 'late'");
+    long bobAgain = scene.bad("MATCH (l:Load) SET l.status = 'lost'");
+
+    scene.undo(Set.of(bob, bobAgain));
+    scene.undo(Set.of(ann));
+
+    assertThat(scene.conflicts).isEmpty();
+    assertThat(scene.content()).isEqualTo(first);
+  }
+
+  @Test
+  void aPartThatNoRequestHoldsComesBackAtOneRevision() {
+    scene.good("CREATE (:Truck {id: 1})");
+    for (int n = 1; n <= 5; n++) {
+      scene.good(Commit.of(put(load(n), "scan", "x".repeat(4 << 20)), link(on(n, 1))));
+      scene.good(Commit.of(put(truck(1), "scan" + n, LONG_AS_JSON)));
     }
-    bad(Commit.of(new Change.Delete(new VertexId("Truck", 1))));
-    good(Commit.of(new Change.Delete(load(7))));
+    var first = scene.content();
+    assertThat(first.get(truck(1)).keySet()).contains("scan5");
+    scene.bad("MATCH (v) DETACH DELETE v");
 
-    undo();
+    scene.undo();
 
-    assertThat(conflicts).singleElement().asString().contains("an end that was deleted");
-    assertThat(cluster.stats().edges()).isEqualTo(11_999);
+    assertThat(scene.conflicts).isEmpty();
+    assertThat(scene.contentAt(scene.cluster.revision() - 1).keySet()).isEmpty();
+    assertThat(scene.content().equals(first)).isTrue();
+  }
+
+  @Test
+  void aPartWhoseGuardsNoRequestHoldsGoesBackThroughItsPastStates() {
+    scene.good("CREATE (:Truck {id: 1})");
+    for (int n = 1; n <= 5; n++) {
+      scene.bad(Commit.of(put(truck(1), "scan" + n, LONG_AS_JSON)));
+    }
+    long end = scene.cluster.revision();
+
+    scene.undo();
+
+    assertThat(scene.conflicts).isEmpty();
+    assertThat(
+            LongStream.rangeClosed(end, scene.cluster.revision())
+                .mapToObj(at -> Set.copyOf(scene.contentAt(at).get(truck(1)).keySet()))
+                .distinct()
+                .skip(1))
+        .containsExactly(
+            Set.of(UndoScene.EXISTS, "scan1", "scan2", "scan3"), Set.of(UndoScene.EXISTS));
   }
 
   @Test
   void aValueThatEqualsNothingIsUndone() {
-    good(cypher(LOADS));
-    Set<Object> before = facts(cluster);
-    bad(
-        cypher(
-            "MATCH (l:Load) SET l.status = 0.0 / 0.0, l.all = [0.0 / 0.0], l.day = date('2027-01-05')"));
+    scene.good(LOADS);
+    var before = scene.content();
+    scene.bad(
+        "MATCH (l:Load) SET l.status = 0.0 / 0.0, l.all = [0.0 / 0.0], l.day = date('2027-01-05')");
+    scene.bad("CREATE (a:A {id: 1})-[:R {x: 0.0 / 0.0}]->(b:A {id: 2}), (a)-[:R]->(b)");
 
-    undo();
+    scene.undo();
 
-    assertThat(conflicts).isEmpty();
-    assertThat(facts(cluster)).isEqualTo(before);
+    assertThat(scene.conflicts).isEmpty();
+    assertThat(scene.content()).isEqualTo(before);
   }
 
-  private void undo() {
-    LocalGraph live = new LocalGraph(cluster);
-    var _ =
-        new Undo(
-                copy,
-                commit -> {
-                  if (live.apply(commit) instanceof Failure failure) {
-                    throw new AbreastException(failure);
-                  }
-                },
-                conflicts::add)
-            .run(bad, _ -> {});
+  @Test
+  void anEdgeThatSomeoneHasPutBackIsNoConflict() {
+    scene.good(LOADS);
+    scene.bad(Commit.of(new Change.Unlink(new EdgePattern(load(1), "ON", null))));
+    scene.good("MATCH (l:Load {id: 1}), (t:Truck {id: 1}) CREATE (l)-[:ON {at: 1}]->(t)");
+
+    scene.undo();
+
+    assertThat(scene.conflicts).isEmpty();
   }
 
-  private void good(Commit commit) {
-    new LocalGraph(cluster).apply(commit);
-    new LocalGraph(copy).apply(commit);
+  private void assertOneConflict(String why) {
+    assertThat(scene.conflicts).singleElement().asString().contains(why);
   }
 
-  private void bad(Commit commit) {
-    new LocalGraph(cluster).apply(commit);
-    if (new LocalGraph(copy).apply(commit) instanceof Committed done) {
-      bad.add(new Diff(copy, done.revision()));
-    }
+  private static Commit each(int count, IntFunction<List<Change>> changes) {
+    return new Commit(
+        List.of(),
+        IntStream.rangeClosed(1, count).mapToObj(changes).flatMap(List::stream).toList());
   }
 
-  private static Commit cypher(String statement) {
-    return Commit.of(new Change.Cypher(new Member(statement)));
+  private static Change put(VertexId id, String name, Object value) {
+    return new Change.Put(id, Update.setting(Map.of(name, value)));
+  }
+
+  private static Change link(EdgeId id) {
+    return new Change.Link(id, Update.NONE);
   }
 
   private static VertexId load(int id) {
     return new VertexId("Load", id);
   }
 
-  private static EdgeId on(int id) {
-    return new EdgeId(load(id), "ON", new VertexId("Truck", id));
+  private static VertexId truck(int id) {
+    return new VertexId("Truck", id);
   }
 
-  /** No value comes twice, so each tells which commit wrote it. */
-  private static Commit draw(Random random) {
-    List<Change> changes = new ArrayList<>();
-    for (int i = random.nextInt(5); i >= 0; i--) {
-      VertexId from = load(random.nextInt(8));
-      VertexId to = load(random.nextInt(8));
-      String key = random.nextBoolean() ? "" : "k";
-      Long value = random.nextInt(4) == 0 ? null : random.nextLong();
-      Map<String, Object> set = Collections.singletonMap("p" + random.nextInt(3), value);
-      Map<String, Boolean> labels = Map.of("L" + random.nextInt(2), random.nextBoolean());
-      switch (random.nextInt(7)) {
-        case 0 -> changes.add(new Change.Delete(from));
-        case 1 -> changes.add(new Change.Unlink(new EdgePattern(from, "ON", null)));
-        case 2, 3 ->
-            changes.add(new Change.Put(from, new Update(set, Map.of(), false, false, labels)));
-        default -> {
-          changes.add(new Change.Put(from, Update.NONE));
-          changes.add(new Change.Put(to, Update.NONE));
-          changes.add(new Change.Link(new EdgeId(from, "ON", to, key), Update.setting(set)));
-        }
-      }
-    }
-    return new Commit(List.of(), changes);
-  }
-
-  private record Property(Object element, String name, Object value) {}
-
-  private static Set<Object> facts(Graph graph) {
-    Snapshot now = graph.pinNewest();
-    Set<Object> facts = new HashSet<>();
-    for (Cursor all = now.vertices(null, new Cursor()); all.next(); ) {
-      VertexId id = now.vertexId(all.vertex());
-      facts.add(List.of(id, now.otherLabels(all.vertex())));
-      now.vertexProperties(all.vertex())
-          .forEach((name, value) -> facts.add(new Property(id, name, value)));
-      for (Cursor out = now.edges(all.vertex(), null, Direction.OUT, new Cursor()); out.next(); ) {
-        EdgeId edge = now.edgeId(out.edge());
-        facts.add(edge);
-        now.edgeProperties(out.edge())
-            .forEach((name, value) -> facts.add(new Property(edge, name, value)));
-      }
-    }
-    return facts;
+  private static EdgeId on(int load, int truck) {
+    return new EdgeId(load(load), "ON", truck(truck));
   }
 }

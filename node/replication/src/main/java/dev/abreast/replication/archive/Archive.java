@@ -25,11 +25,16 @@ public record Archive(String cluster, List<Span> spans) {
     String cluster = clusterOf(folder);
     // First, since the writer makes them after their backups.
     List<Path> blockFiles = Span.filesIn(folder, Span.BLOCKS_SUFFIX);
+    List<Path> spools = Spool.filesIn(folder);
     List<Span> spans = spansIn(folder);
     if (spans.isEmpty()) {
       throw new IOException(folder + " has no backup yet");
     }
     requireNewestBackup(blockFiles, spans.getLast());
+    if (!spools.isEmpty()) {
+      Span last = spans.removeLast();
+      spans.add(new Span(last.backup(), last.start(), spools.getLast()));
+    }
     return new Archive(cluster, spans);
   }
 
@@ -86,7 +91,7 @@ public record Archive(String cluster, List<Span> spans) {
    */
   public Graph stateAt(@Nullable Moment moment) throws IOException {
     if (moment == null) {
-      return spans.getLast().stateAt(spans.getLast().end().revision());
+      return spans.getLast().newestState();
     }
     List<Span> rest = spansFrom(moment);
     return rest.getFirst().stateAt(revisionAt(moment, rest));

@@ -5,6 +5,7 @@
  * archive            the version of the format, and the cluster's id
  * REVISION.abreast   a backup
  * REVISION.blocks    the blocks after that backup, up to the next one
+ * REVISION-*.spool   the blocks after a backup that is still arriving
  * </pre>
  *
  * <p>A backup with its blocks is a <b>span</b>. Where one span ends before the next begins, there
