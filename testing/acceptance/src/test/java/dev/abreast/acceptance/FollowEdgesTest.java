@@ -314,6 +314,7 @@ class FollowEdgesTest extends WithDatabase {
       database.execute(removal);
       awaitRows(follower, visits, "[[7, 1, true], [8, 5, true]]");
       follower.process().destroyForcibly().waitFor();
+      write("MATCH (f:Fair) DETACH DELETE f");
       write("MATCH ()-[v {mine: true}]->() DELETE v");
     }
   }
