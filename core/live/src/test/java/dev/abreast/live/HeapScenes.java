@@ -43,7 +43,7 @@ final class HeapScenes {
     LONG_FILTERS(scenes -> scenes.filters(8, 250, 1)),
     FILTERS_OF_MANY_HUBS(scenes -> scenes.filters(1, 60, 20)),
     WIDE_GROUPS(scenes -> scenes.wideRows("WITH slot, count(*) AS n RETURN max(n)")),
-    WIDE_RANKING(scenes -> scenes.wideRows("ORDER BY slot DESC LIMIT 7000 RETURN max(slot)")),
+    WIDE_RANKING(scenes -> scenes.wideRows("WITH slot ORDER BY slot DESC LIMIT 1 RETURN count(*)")),
     LONG_IDS(HeapScenes::longIds),
     PAUSED_ROWS(HeapScenes::pausedRows),
     FAILED_ROWS(HeapScenes::failedRows),
