@@ -24,13 +24,8 @@ const SETTLING_AT_A_REVISION = ["too_large", "graph_full"];
 const KEY_USED = ["expired", "seq_reused", "outcome_forgotten"];
 
 const OTHER_SCOPE = "the client's subject or role has changed since";
+const OTHER_USER = "the client's subject or role has changed since the commit was made";
 const TOO_OLD = "it is so old that the cluster may have forgotten its writer";
-
-/**
- * A recovered cluster's id starts with the last part of the id of the one that it replaces.
- * @type {(id: string | undefined, former: string) => boolean | undefined}
- */
-const replaces = (id, former) => id?.startsWith(`${String(former).split("-").at(-1)}-`);
 
 /** @param {AbreastError} refusal */
 function settles({ code, revision }) {
@@ -53,8 +48,9 @@ export class CommitCall extends Call {
   /** The key's text, if the caller brought it. */
   #ownKey;
   #givenDeadline;
-  /** The cluster of its first attempt, if the caller says so. */
+  /** The cluster to which another client may have sent it, if the caller says so. */
   #cluster;
+  #user;
   #doubt;
   /** Whether one of this call's own attempts may have applied. */
   #leftDoubt = false;
@@ -88,6 +84,8 @@ export class CommitCall extends Call {
     this.#givenDeadline = Number(deadline ?? Infinity);
     this.#cluster = cluster;
     this.#doubt = this.#ownKey ? session.doubts.join(this.#ownKey) : new Doubt();
+    if (!turn && cluster) this.#doubt.isAssumed = true;
+    this.#user = session.link.users.current;
     turn?.join(this);
   }
 
@@ -109,6 +107,7 @@ export class CommitCall extends Call {
       writers: this.#ownKey && link.writers,
     };
     if (doubt.hasChangedScope(now)) this.#withhold(OTHER_SCOPE);
+    else if (this.#user.name !== link.users.current.name) this.#withhold(OTHER_USER, "forbidden");
     else if (!this.#forgottenBecause && doubt.isOld(now)) this.#withhold(TOO_OLD);
     if (this.#wasWithheld || (turn && !turn.take())) return undefined;
     const cluster = this.#cluster ?? link.cluster;
@@ -118,8 +117,6 @@ export class CommitCall extends Call {
       const empty = { op: "commit", id: this.id, cluster, ...this.#key, deadline: 0, do: [] };
       return this.sending(encode(empty));
     }
-    if (!turn && this.#cluster && replaces(link.cluster, this.#cluster))
-      doubt.assumeEarlierAttempt();
     let fields = `"cluster":${JSON.stringify(cluster)},${this.#deadlineFields(now)}`;
     if (turn) fields += `"follows":${turn.before?.seq ?? 0},`;
     doubt.attemptBegan(now);
@@ -134,7 +131,7 @@ export class CommitCall extends Call {
     const isTimeKnown = canCorrect || !isFirst || now.revisionTime > 0;
     const own = isTimeKnown ? this.#doubt.deadline(now) : Infinity;
     const given = this.#givenDeadline;
-    this.#mayExpireUnseen ||= own < given || this.#doubt.isOverdue(now);
+    this.#mayExpireUnseen ||= own < given || this.#doubt.isAssumed || this.#doubt.isOverdue(now);
     if (own < given) return `"deadline":${own},${canCorrect ? '"first":true,' : ""}`;
     return given === Infinity ? "" : `"deadline":${given},`;
   }
@@ -143,11 +140,11 @@ export class CommitCall extends Call {
    * Fails in a task of its own, since each failure starts the next commit of the line.
    * @param {string} message
    */
-  #withhold(message) {
+  #withhold(message, code = "outcome_forgotten") {
     this.#wasWithheld = true;
     clearTimeout(this.timeout);
     this.timeout = setTimeout(() =>
-      this.session.fail(this, { code: "outcome_forgotten", message }),
+      this.session.fail(this, { code, message }),
     );
   }
 
@@ -211,6 +208,11 @@ export class CommitCall extends Call {
   failed(error, answered) {
     this.endAttempt(!answered);
     clearTimeout(this.timeout);
+    if (answered && error.code === "wrong_cluster" && this.#doubt.isAssumed) {
+      // A cluster that was grown, restored or recovered from that one may hold the commit.
+      // It refuses every late attempt that names that one, too.
+      return this.#failInDoubt("outcome_forgotten", error.message, answered);
+    }
     const isKeyUsed = answered && KEY_USED.includes(error.code);
     if (this.#forgottenBecause) {
       const code = isKeyUsed ? "outcome_forgotten" : "unknown_outcome";
@@ -219,9 +221,6 @@ export class CommitCall extends Call {
     const isTooLate = this.#mayExpireUnseen && error.code === "expired";
     if (isTooLate) this.session.revisionTime = 0;
     const isSettled = answered && settles(error) && !isTooLate;
-    if (answered && error.code === "wrong_cluster" && this.#mayBeOfAnAncestor()) {
-      return this.#failInDoubt("outcome_forgotten", error.message, answered);
-    }
     if (isSettled || !this.#doubt.mayApply) {
       this.#leave(answered, isSettled);
       return super.failed(error, answered);
@@ -240,14 +239,6 @@ export class CommitCall extends Call {
     this.#forgottenBecause = cause;
     this.#wasWithheld = false;
     void this.begin();
-  }
-
-  /**
-   * A cluster that was recovered twice refuses the oldest id like a stranger's, though it may hold
-   * that cluster's commits. It refuses every late attempt that names that id, too.
-   */
-  #mayBeOfAnAncestor() {
-    return !this.#turn && !this.#doubt.mayApply && this.session.link.cluster?.includes("-");
   }
 
   /**

@@ -17,18 +17,23 @@ const MOST_REMEMBERED = 100_000;
 export class Doubt {
   calls = 0;
   #inFlight = 0;
-  #mayHaveApplied;
+  #mayHaveApplied = false;
   /**
    * That of the first attempt that may apply.
    * @type {Occasion | undefined}
    */
   #first;
 
-  constructor(mayHaveApplied = false) {
-    this.#mayHaveApplied = mayHaveApplied;
+  /** @param {boolean} isAssumed whether there may be an attempt of which this client knows nothing */
+  constructor(isAssumed = false) {
+    this.isAssumed = isAssumed;
   }
 
   get mayApply() {
+    return this.isAssumed || this.#mayOwnApply;
+  }
+
+  get #mayOwnApply() {
     return this.#mayHaveApplied || this.#inFlight > 0;
   }
 
@@ -72,12 +77,7 @@ export class Doubt {
 
   /** @param {Occasion} now */
   #firstOr(now) {
-    return (this.mayApply && this.#first) || now;
-  }
-
-  /** Notes an attempt that the caller has made elsewhere. */
-  assumeEarlierAttempt() {
-    this.#mayHaveApplied = true;
+    return (this.#mayOwnApply && this.#first) || now;
   }
 
   /** @param {Occasion} now */

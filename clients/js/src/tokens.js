@@ -113,6 +113,14 @@ export function holderOf(token) {
 }
 
 /**
+ * The same, but undefined for text that is no JWT, and so stands for nobody.
+ * @param {string} token
+ */
+export function userOf(token) {
+  return claimsOf(token) ? holderOf(token) : undefined;
+}
+
+/**
  * @param {string} token
  * @returns {Record<string, unknown> | undefined} undefined unless it is a JWT
  */

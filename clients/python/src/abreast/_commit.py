@@ -19,6 +19,7 @@ _SETTLING_AT_A_REVISION = {"too_large", "graph_full"}
 _KEY_USED = {"expired", "seq_reused", "outcome_forgotten"}
 
 _OTHER_SCOPE = "the client's subject or role has changed since"
+_OTHER_USER = "the client's subject or role has changed since the commit was made"
 _TOO_OLD = "it is so old that the cluster may have forgotten its writer"
 
 
@@ -46,6 +47,9 @@ class CommitCall(Call):
         self._key: Key = commit["writer"], commit.get("seq")
         self._doubts = writer.doubts
         self._doubt = self._doubts.join(self._key) if has_own_key else Doubt()
+        # With a cluster, the caller says that another client may have sent it there.
+        self._doubt.is_assumed |= has_own_key and bool(self._cluster)
+        self._user = session.link.users.current
         self._turn = None if has_own_key else Turn(writer, commit["seq"], self)
         # Whether one of this call's own attempts may have applied.
         self._left_doubt = False
@@ -67,6 +71,8 @@ class CommitCall(Call):
         now = Occasion(clock.now(), clock.unix(), link.cluster_time, revision_time, scope)
         if doubt.has_changed_scope(now):
             self._withhold(_OTHER_SCOPE)
+        elif self._user != link.users.current:
+            self._withhold(_OTHER_USER, "forbidden")
         elif not self._forgotten_because and doubt.is_old(now):
             self._withhold(_TOO_OLD)
         if self._was_withheld or (turn and not turn.take()):
@@ -77,11 +83,6 @@ class CommitCall(Call):
             fields.update(writer=self._key[0], seq=self._key[1], deadline=0, do=[])
             text = request(op="commit", id=self.id, **fields)
         else:
-            # A recovered cluster's id starts with the last part of the id of the one it replaces.
-            if not turn and self._cluster and link.cluster:
-                doubt.may_have_applied |= link.cluster.startswith(
-                    f"{self._cluster.rpartition('-')[2]}-"
-                )
             fields.update(self._deadline_fields(now))
             if turn:
                 fields["follows"] = turn.before.seq if turn.before else 0
@@ -96,15 +97,15 @@ class CommitCall(Call):
         is_time_known = can_correct or not is_first or now.revision_time > 0
         own = self._doubt.deadline(now) if is_time_known else math.inf
         given = self._given_deadline
-        self._may_expire_unseen |= own < given or self._doubt.is_overdue(now)
+        self._may_expire_unseen |= own < given or self._doubt.is_assumed or self._doubt.is_overdue(now)
         if own < given:
             return {"deadline": own, "first": True} if can_correct else {"deadline": own}
         return {} if given == math.inf else {"deadline": given}
 
-    def _withhold(self, cause: str) -> None:
+    def _withhold(self, cause: str, code: str = "outcome_forgotten") -> None:
         """Fails in a task of its own, since each failure starts the next commit of the line."""
         self._was_withheld = True
-        error = AbreastError("outcome_forgotten", cause)
+        error = AbreastError(code, cause)
         self.timeout.set(0, lambda: self.session.fail(self, error))
 
     def end_attempt(self, may_have_applied: bool) -> None:
@@ -135,6 +136,11 @@ class CommitCall(Call):
     def failed(self, error: AbreastError, answered: bool) -> None:
         self.end_attempt(may_have_applied=not answered)
         self.timeout.cancel()
+        if answered and error.code == "wrong_cluster" and self._doubt.is_assumed:
+            # A cluster that was grown, restored or recovered from that one may hold the commit.
+            # It refuses every late attempt that names that one, too.
+            self._fail_in_doubt("outcome_forgotten", error.message, answered)
+            return
         is_key_used = answered and error.code in _KEY_USED
         if self._forgotten_because:
             code = "outcome_forgotten" if is_key_used else "unknown_outcome"
@@ -144,9 +150,7 @@ class CommitCall(Call):
         if is_too_late:
             self.session.revision_time = 0
         is_settled = answered and _settles(error) and not is_too_late
-        if answered and error.code == "wrong_cluster" and self._may_be_of_an_ancestor():
-            self._fail_in_doubt("outcome_forgotten", error.message, answered)
-        elif is_settled or not self._doubt.may_apply:
+        if is_settled or not self._doubt.may_apply:
             self._leave(answered, is_settled)
             super().failed(error, answered)
         else:
@@ -168,11 +172,6 @@ class CommitCall(Call):
         else:
             self._forgotten_because, self._was_withheld = cause, False
             self.begin()
-
-    def _may_be_of_an_ancestor(self) -> bool:
-        """A cluster that was recovered twice refuses the oldest id, but may hold its commits."""
-        is_recovered = "-" in (self.session.link.cluster or "")
-        return is_recovered and not self._turn and not self._doubt.may_apply
 
     def _leave(self, answered: bool, is_settled: bool) -> None:
         if self._turn:

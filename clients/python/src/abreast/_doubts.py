@@ -23,15 +23,21 @@ class Occasion(NamedTuple):
 class Doubt:
     """What is known of the attempts with one writer and `seq`."""
 
-    def __init__(self, may_have_applied: bool = False) -> None:
+    def __init__(self, is_assumed: bool = False) -> None:
         self.calls = 0
-        self.may_have_applied = may_have_applied
+        # Whether there may be an attempt of which this client knows nothing.
+        self.is_assumed = is_assumed
+        self._may_have_applied = False
         self._in_flight = 0
         self._first: Occasion | None = None
 
     @property
     def may_apply(self) -> bool:
-        return self.may_have_applied or self._in_flight > 0
+        return self.is_assumed or self._may_own_apply
+
+    @property
+    def _may_own_apply(self) -> bool:
+        return self._may_have_applied or self._in_flight > 0
 
     def has_changed_scope(self, now: Occasion) -> bool:
         """Whether the cluster would look for the key among another subject's writers."""
@@ -61,11 +67,11 @@ class Doubt:
 
     def attempt_ended(self, may_have_applied: bool) -> None:
         self._in_flight -= 1
-        self.may_have_applied |= may_have_applied
+        self._may_have_applied |= may_have_applied
 
     def _first_or(self, now: Occasion) -> Occasion:
         """That of the first attempt that may apply."""
-        return self._first if self.may_apply and self._first else now
+        return self._first if self._may_own_apply and self._first else now
 
 
 class Doubts:

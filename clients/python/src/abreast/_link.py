@@ -13,7 +13,8 @@ from ._lookout import Lookout
 from ._nodes import Nodes
 from ._quarantine import Loss
 from ._results import ConnectionState, Status
-from ._tokens import Tokens, TokenSource, holder_of
+from ._tokens import Tokens, TokenSource, holder_of, user_of
+from ._users import Users
 from ._values import request
 
 if TYPE_CHECKING:
@@ -49,6 +50,7 @@ class Link:
         self.state = ConnectionState("connecting", None, None)
         self.cluster = options.get("cluster")
         self.nodes = Nodes(urls, options.get("follow_hints", True), "zone" in self._placement)
+        self.users = Users()
         self._options = options
         self._session = session
         self._current: Connection | None = None
@@ -223,7 +225,8 @@ class Link:
         node = self.nodes.besides(self.node)
         return self.dial_aside(node, on_message, self._lookout.recall) if node else None
 
-    def _on_new_token(self) -> None:
+    def _on_new_token(self, token: str) -> None:
+        self.users.note(user_of(token))
         # The spare has the old token, which may be another user's.
         self._drop_spare()
         if self._current:
@@ -381,6 +384,8 @@ class Link:
             self._refuse(connection, objection)
             return
         self.cluster = hello["cluster"]
+        if not self._tokens:
+            self.users.note(hello.get("writers"))
         self._epoch = hello.get("epoch") or self._epoch
         self._token_refusals = 0
         self._refusers.clear()

@@ -20,7 +20,7 @@ _ROLES = ("read", "write", "admin")
 
 
 class Tokens:
-    def __init__(self, source: str | TokenSource, on_new_token: Callable[[], None]) -> None:
+    def __init__(self, source: str | TokenSource, on_new_token: Callable[[str], None]) -> None:
         self.current: str | None = None
         self.renews = callable(source)
         # Whether an unexpired token was replaced before a node had judged any.
@@ -93,7 +93,7 @@ class Tokens:
             self.may_have_been_good |= self._came_unexpired and not self._was_refused
             self._came_unexpired = _expiry_ms(token) > clock.unix()
             self.current = token
-            self._on_new_token()
+            self._on_new_token(token)
 
     def _fetch_before_expiry(self, token: str) -> None:
         half_ms = (_expiry_ms(token) - clock.unix() - self._skew_ms) / 2
@@ -108,6 +108,11 @@ def holder_of(token: str) -> str:
     listed = {name: it if isinstance(it, list) else [it] for name, it in claims.items()}
     roles = [sorted(name for name in listed if role in listed[name]) for role in _ROLES]
     return json.dumps([claims.get("iss"), claims.get("sub"), roles])
+
+
+def user_of(token: str) -> str | None:
+    """The same, but None for text that is no JWT, and so stands for nobody."""
+    return holder_of(token) if _claims_of(token) else None
 
 
 def _expiry_ms(token: str) -> float:

@@ -83,8 +83,9 @@ public final class Client implements AutoCloseable {
 
   /**
    * The same, for a commit with its own retry key that may first have gone to the cluster with this
-   * id. If the cluster has been recovered since, it gets its first outcome or {@code
-   * outcome_forgotten}, and never applies anew.
+   * id. It is in doubt from the start. If the cluster has been recovered since, it gets its first
+   * outcome or {@code outcome_forgotten}, and never applies anew. Give every attempt the same
+   * deadline, at most 20 hours after the first, since a cluster forgets an idle writer.
    */
   public CompletableFuture<Committed> commit(Commit commit, @Nullable String cluster) {
     if (cluster != null && commit.retryKey() == null) {

@@ -3,7 +3,6 @@ package dev.abreast.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.abreast.model.ClusterIds;
 import dev.abreast.model.Commit;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -25,20 +24,26 @@ final class CommitCall extends Call<Response.Committed> {
   private static final Failure OTHER_SCOPE =
       new Failure(ErrorCode.OUTCOME_FORGOTTEN, "the client's subject or role has changed since");
 
+  private static final Failure OTHER_USER =
+      new Failure(
+          ErrorCode.FORBIDDEN,
+          "the client's subject or role has changed since the commit was made");
+
   private static final Failure TOO_OLD =
       new Failure(
           ErrorCode.OUTCOME_FORGOTTEN,
           "it is so old that the cluster may have forgotten its writer");
 
   private final OpenCommit.Writer writer;
+  private final Users.User user;
   private final long givenDeadlineMillis;
 
-  /** The cluster of its first attempt, if the caller says so. */
+  /** The cluster to which another client may have sent it, if the caller says so. */
   private final @Nullable String cluster;
 
   private @Nullable RetryKey retryKey;
   private @Nullable OpenCommit turn;
-  private Doubt doubt = new Doubt(false);
+  private Doubt doubt;
 
   /** Whether one of this call's own attempts may have applied. */
   private boolean leftDoubt;
@@ -60,6 +65,8 @@ final class CommitCall extends Call<Response.Committed> {
         Response.Committed.class);
     this.writer = writer;
     this.cluster = cluster;
+    user = session.link.users.current();
+    doubt = new Doubt(cluster != null);
     retryKey = commit.retryKey();
     givenDeadlineMillis = commit.deadlineMillis();
   }
@@ -72,6 +79,7 @@ final class CommitCall extends Call<Response.Committed> {
       retryKey = turn.key;
     } else {
       doubt = session.doubts.join(retryKey);
+      doubt.isAssumed |= cluster != null;
     }
     super.begin();
   }
@@ -82,6 +90,8 @@ final class CommitCall extends Call<Response.Committed> {
     Doubt.Occasion now = session.link.occasion(turn == null, session.revisionMillis);
     if (doubt.hasChangedScope(now)) {
       withhold(OTHER_SCOPE);
+    } else if (!session.link.users.isCurrent(user)) {
+      withhold(OTHER_USER);
     } else if (forgottenBecause == null && doubt.isOld(now)) {
       withhold(TOO_OLD);
     }
@@ -94,9 +104,6 @@ final class CommitCall extends Call<Response.Committed> {
       send(with(usingUpKey(), named));
       return;
     }
-    if (cluster != null && ClusterIds.replaces(requireNonNull(session.link.cluster()), cluster)) {
-      doubt.assumeEarlierAttempt();
-    }
     String fields = named + deadlineFields(now) + (turn == null ? "" : turn.fields());
     doubt.onAttemptBegan(now);
     send(with(request, fields));
@@ -108,7 +115,7 @@ final class CommitCall extends Call<Response.Committed> {
     // A node of 0.9.3 can't put a wrong deadline right, so there it takes a revision's time too.
     boolean isTimeKnown = canCorrect || !isFirst || now.revisionMillis() > 0;
     long ownMillis = isTimeKnown ? doubt.deadlineMillis(now) : Commit.NO_DEADLINE;
-    mayExpireUnseen |= ownMillis < givenDeadlineMillis || doubt.isOverdue(now);
+    mayExpireUnseen |= ownMillis < givenDeadlineMillis || doubt.isAssumed || doubt.isOverdue(now);
     if (ownMillis < givenDeadlineMillis) {
       return ",\"deadline\":" + ownMillis + (canCorrect ? ",\"first\":true" : "");
     }
@@ -219,7 +226,9 @@ final class CommitCall extends Call<Response.Committed> {
   void onFailed(Failure failure) {
     endAttempt(true);
     timeout.cancel();
-    if (wasRefusedForGood && failure.code() == ErrorCode.WRONG_CLUSTER && mayBeOfAnAncestor()) {
+    if (wasRefusedForGood && failure.code() == ErrorCode.WRONG_CLUSTER && doubt.isAssumed) {
+      // A cluster that was grown, restored or recovered from that one may hold the commit.
+      // It refuses every late attempt that names that one, too.
       failInDoubt(ErrorCode.OUTCOME_FORGOTTEN, failure.message());
       return;
     }
@@ -255,16 +264,6 @@ final class CommitCall extends Call<Response.Committed> {
       wasRefusedForGood = false;
       super.begin();
     }
-  }
-
-  /**
-   * A cluster that was recovered twice refuses the oldest id like a stranger's, though it may hold
-   * that cluster's commits. It refuses every late attempt that names that id, too.
-   */
-  private boolean mayBeOfAnAncestor() {
-    return turn == null
-        && !doubt.mayApply()
-        && ClusterIds.isRecovered(requireNonNull(session.link.cluster()));
   }
 
   /** Whether the log gives this only for a key under which nothing more can apply. */

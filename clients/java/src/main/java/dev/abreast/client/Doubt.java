@@ -30,17 +30,24 @@ final class Doubt {
 
   int calls;
 
+  /** Whether there may be an attempt of which this client knows nothing. */
+  boolean isAssumed;
+
   private int inFlight;
   private boolean mayHaveApplied;
 
   /** That of the first attempt that may apply. */
   private @Nullable Occasion first;
 
-  Doubt(boolean mayHaveApplied) {
-    this.mayHaveApplied = mayHaveApplied;
+  Doubt(boolean isAssumed) {
+    this.isAssumed = isAssumed;
   }
 
   boolean mayApply() {
+    return isAssumed || mayOwnApply();
+  }
+
+  private boolean mayOwnApply() {
     return mayHaveApplied || inFlight > 0;
   }
 
@@ -67,12 +74,7 @@ final class Doubt {
   }
 
   private Occasion firstOr(Occasion now) {
-    return first != null && mayApply() ? first : now;
-  }
-
-  /** Notes an attempt that the caller has made elsewhere. */
-  void assumeEarlierAttempt() {
-    mayHaveApplied = true;
+    return first != null && mayOwnApply() ? first : now;
   }
 
   void onAttemptBegan(Occasion now) {

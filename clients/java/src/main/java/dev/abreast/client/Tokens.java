@@ -146,6 +146,11 @@ final class Tokens {
         : Arrays.asList(claims.get("iss"), claims.get("sub"), roles).toString();
   }
 
+  /** The holder of the token at hand. Text that is no JWT stands for nobody. */
+  @Nullable String user() {
+    return token == null || claimsOf(token).isEmpty() ? null : holderOf(token);
+  }
+
   /** None unless it is a JWT. */
   private static Map<?, ?> claimsOf(String token) {
     String[] parts = token.split("\\.", -1);

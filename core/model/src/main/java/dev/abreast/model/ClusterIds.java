@@ -34,11 +34,6 @@ public final class ClusterIds {
     return id.startsWith(digitsOf(former) + "-");
   }
 
-  /** Whether the cluster with this id has replaced any other. */
-  public static boolean isRecovered(String id) {
-    return id.contains("-");
-  }
-
   private static String digitsOf(String id) {
     return id.substring(id.indexOf('-') + 1);
   }
