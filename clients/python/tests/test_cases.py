@@ -200,10 +200,9 @@ class Player:
         else:
             self.handling.set_result(None)
 
-    async def do_modify(self, name, step):
+    def do_modify(self, name, step):
         group = self.groups[step["group"]]
         self.track(name, group.modify(step.get("set"), step.get("drop", ())))
-        await asyncio.sleep(0)
         spoil(step.get("set", {}))
 
     def do_pause(self, name, step):

@@ -1,6 +1,8 @@
 """The blocking client and Python's values, against a real node."""
 
+import copy
 import math
+import pickle
 import re
 import subprocess
 import sys
@@ -32,6 +34,7 @@ VALUES = [
     datetime(2027, 1, 5, 14, 30, 1, 120, UTC),
     datetime(2027, 1, 5, 14, 30, tzinfo=BERLIN),
     datetime(2027, 10, 31, 2, 30, tzinfo=BERLIN, fold=1),
+    datetime(9999, 12, 31, 23, 59, 59, tzinfo=ZoneInfo("America/New_York")),
     time(14, 30),
     time(14, 30, 1, 5, timezone(timedelta(hours=-3))),
     timedelta(),
@@ -79,6 +82,48 @@ def test_nanoseconds_survive_unless_the_value_is_changed(client):
     assert texts[0] == text
     assert "123456" not in texts[1]
     assert texts[2].startswith("2027-01-06T14:30:00.123456+")
+
+
+@pytest.mark.parametrize("duplicate", [copy.deepcopy, lambda it: pickle.loads(pickle.dumps(it))])
+def test_a_copy_of_a_state_has_the_same_times(client, duplicate):
+    query = "RETURN datetime('2027-01-05T10:00Z'), [time('10:00:00.000000001Z')], duration('PT36H')"
+    with client.watch({"v": query}) as group:
+        copied = duplicate(group.sync())
+        assert copied.unchanged() == group.state.unchanged()
+    client.commit(guards=copied.unchanged())
+
+
+def test_a_reader_cannot_change_a_state(client):
+    query = "MATCH (p:Patient) WHERE p.id IN $ids RETURN p, p.allergies AS allergies"
+    members = {"v": {"query": query, "params": {"ids": [1, 2]}}}
+    client.commit({"put": ["Patient", 1], "set": {"allergies": ["nuts"]}})
+    with client.watch(members) as group:
+        group.sync()
+        client.commit({"put": ["Patient", 2], "set": {"allergies": []}})
+        for state in (group.sync(), client.query(members)):
+            for vertex, allergies in state["v"].rows:
+                with pytest.raises(TypeError):
+                    allergies.append("latex")
+                with pytest.raises(TypeError):
+                    vertex["properties"].pop("allergies")
+            for record in state["v"].records():
+                record["p"]["properties"]["allergies"].append("latex")
+            state.unchanged()[0]["params"]["ids"].clear()
+            client.commit(guards=state.unchanged())
+
+
+def test_an_exit_in_the_callers_code_leaves_the_client_running(url, caplog):
+    asked = []
+
+    def token():
+        asked.append(True)
+        sys.exit("no credentials")
+
+    with Client(url, token=token, on_connection=sys.exit, timeout=10) as client:
+        group = client.watch({"v": "RETURN 1"}, sys.exit)
+        assert group.sync(client.commit().revision).revision > 0
+    assert asked
+    assert "a listener failed" in caplog.text
 
 
 def test_a_property_may_have_the_name_of_a_wrapped_value(client):

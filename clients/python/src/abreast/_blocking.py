@@ -3,13 +3,13 @@
 import asyncio
 import os
 import threading
-from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Sequence
 from concurrent.futures import CancelledError, Future
 from contextlib import suppress
 from typing import Self, TypeVar, Unpack
 
 from ._client import AsyncClient, AsyncGroup, CommitOptions, Json, Member, Members
-from ._errors import AbreastError, closed_error
+from ._errors import AbreastError, ClientThread, closed_error
 from ._link import Options
 from ._results import Committed, ConnectionState, Page, Revision, State
 
@@ -24,7 +24,7 @@ class _Loop:
         self._pid = os.getpid()
         self._lock = threading.Lock()
         self._is_stopped = False
-        self._thread = threading.Thread(target=self._run, name="abreast", daemon=True)
+        self._thread = ClientThread(target=self._run, name="abreast", daemon=True)
         self._thread.start()
 
     def _run(self) -> None:
@@ -57,12 +57,12 @@ class _Loop:
 
         return self.wait(run)
 
-    def iterate(self, source: AsyncGenerator[T, None]) -> Generator[T, None, None]:
+    def iterate(self, source: AsyncIterator[T]) -> Generator[T, None, None]:
         """The loop closes `source` once nothing refers to it."""
         while (item := self.wait(lambda: anext(source, None))) is not None:
             yield item
 
-    def follow(self, source: AsyncGenerator[T, None]) -> Generator[T, None, None]:
+    def follow(self, source: AsyncIterator[T]) -> Generator[T, None, None]:
         """The same for a source with no end of its own, which closing the client ends."""
         try:
             yield from self.iterate(source)

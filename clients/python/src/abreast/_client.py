@@ -1,13 +1,15 @@
 """The client for asyncio."""
 
 import asyncio
-from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Self, TypedDict, Unpack
 
 from ._call import Call
 from ._commit import CommitCall
 from ._errors import AbreastError, Message
-from ._feed import Feed
+from ._frozen import FrozenDict
+from ._home import Pending, raises_when_awaited
+from ._iterators import Pages, Reader, Revisions, States
 from ._link import Options
 from ._modifies import Change
 from ._nodes import cluster_named_by
@@ -66,32 +68,32 @@ class AsyncGroup:
 
     @property
     def state(self) -> State | None:
-        return self._watch.state
+        return self._watch.state and self._watch.as_of_now(self._watch.state)
 
-    async def __aiter__(self) -> AsyncGenerator[State, None]:
-        watch, given = self._watch, None
-        while not watch.is_closing:
-            if watch.state and watch.state is not given:
-                given = watch.state
-                yield given
-            elif watch.error:
-                raise watch.error
-            else:
-                await watch.changed.wait()
+    def __aiter__(self) -> Reader[State]:
+        return States(self._watch)
 
     async def sync(self, revision: int | None = None) -> State:
         """The first state at this revision or later; by default, at the client's last commit."""
+        self._watch.session.home.check()
         if revision is None:
             if self._client._open_commits:
                 await asyncio.wait(self._client._open_commits)
             revision = self._watch.session.written_revision
-        return await self._watch.sync(revision)
+        return self._watch.as_of_now(await self._watch.sync(revision))
 
-    async def modify(self, set: Members | None = None, drop: Sequence[str] = ()) -> State:
+    @raises_when_awaited
+    def modify(self, set: Members | None = None, drop: Sequence[str] = ()) -> Pending[State]:
         """Adds, replaces and drops members in one state. If it fails, the group goes on."""
         if isinstance(drop, str) or not all(isinstance(name, str) for name in drop):
             raise AbreastError("bad_request", "drop takes a list of names")
-        return await self._watch.modify(Change(_copy(set or {}), list(drop)))
+        change = Change(_copy(set or {}), list(drop))
+        outcome = self._watch.session.home.begin(lambda: self._watch.modify(change))
+
+        async def wait() -> State:
+            return await outcome()
+
+        return wait()
 
     def pause(self) -> None:
         """Frees the node of the group, whose state stays and turns stale."""
@@ -131,6 +133,8 @@ class AsyncClient:
 
     @property
     def connection(self) -> ConnectionState:
+        if self._session.home.loop.is_closed():
+            return ConnectionState("closed", None, self._session.link.state.cause)
         return self._session.link.state
 
     def place_of(self, revision: int) -> str:
@@ -139,9 +143,11 @@ class AsyncClient:
             raise AbreastError("unavailable", "no node has answered yet")
         return f"{self.cluster}:{revision}"
 
-    async def commit(self, *changes: Json, **options: Unpack[CommitOptions]) -> Committed:
+    @raises_when_awaited
+    def commit(self, *changes: Json, **options: Unpack[CommitOptions]) -> Pending[Committed]:
         """Applies the changes, or the write of this `name`, at most once.
 
+        It begins at the call, so commits apply in the order of the calls, however they are awaited.
         After `unknown_outcome`, `outcome_forgotten` or a cancellation, it may have applied. After
         any other failure it never will.
         """
@@ -149,56 +155,68 @@ class AsyncClient:
         commit = {_KEYWORDS.get(name, name): it for name, it in present(**options).items()}
         if changes or "name" not in commit:
             commit["do"] = changes
-        answer = CommitCall(self._session, self._writer, commit).begin()
-        self._open_commits.add(answer)
-        try:
-            done = await answer
-        except AbreastError as error:
-            if error.code == "guard_failed" and error.index in range(len(commit.get("if", ()))):
-                error.member = commit["if"][error.index].get("member")
-            raise
-        finally:
-            self._open_commits.remove(answer)
-        results = tuple(map(rows_of, done.get("results", ())))
-        return Committed(done["revision"], done["time"], results)
+        home = self._session.home
+        if not home.is_current:
+            # The loop encodes it later, when the caller may have changed its objects.
+            commit |= wrap({name: it for name, it in commit.items() if name != "deadline"})
+        guards = options.get("guards") or ()
+        members = {n: it.get("member") for n, it in enumerate(guards) if isinstance(it, Mapping)}
 
-    async def query(
+        def start() -> asyncio.Future[Message]:
+            answer = CommitCall(self._session, self._writer, commit).begin()
+            self._open_commits.add(answer)
+            answer.add_done_callback(self._open_commits.remove)
+            return answer
+
+        outcome = home.begin(start)
+
+        async def wait() -> Committed:
+            try:
+                done = await outcome()
+            except AbreastError as error:
+                if error.code == "guard_failed" and error.index is not None:
+                    error.member = members.get(error.index)
+                raise
+            results = tuple(map(rows_of, done.get("results", ())))
+            return Committed(done["revision"], done["time"], results)
+
+        return wait()
+
+    @raises_when_awaited
+    def query(
         self, members: Members, *, min: int | str | None = None, at: int | str | None = None
-    ) -> State:
+    ) -> Pending[State]:
         """Reads a group once: by default with every commit acknowledged anywhere so far."""
         asked = _copy(members)
-        fields = {"members": asked, **self._freshness(min, at)}
-        answer = await Call(self._session, "query", fields).begin()
-        results = {name: result_of(member) for name, member in answer["members"].items()}
-        return State(answer["revision"], answer["time"], results, None, asked)
 
-    async def query_pages(
+        async def read() -> State:
+            fields = {"members": asked, **self._freshness(min, at)}
+            answer = await Call(self._session, "query", fields).begin()
+            results = FrozenDict({name: result_of(it) for name, it in answer["members"].items()})
+            return State(answer["revision"], answer["time"], results, None, asked)
+
+        return read()
+
+    def query_pages(
         self,
         member: str | Member,
         *,
         size: int = 10_000,
         min: int | str | None = None,
         at: int | str | None = None,
-    ) -> AsyncGenerator[Page, None]:
+    ) -> Reader[Page]:
         """Reads a result of any length at one revision, in pages of at most `size` rows."""
-        asked, freshness, start = _copy({"rows": member}), self._freshness(min, at), 0
-        while True:
-            fields = {"members": asked, "page": {"from": start, "rows": size}, **freshness}
-            answer = await Call(self._session, "query", fields).begin()
-            result = result_of(answer.pop("members")["rows"])
-            if isinstance(result, AbreastError):
-                raise result
-            revision, total = answer["revision"], answer["total"]
-            yield Page(result.columns, result.rows, revision, answer["time"], total)
-            start += len(result.rows)
-            if start >= total:
-                return
-            freshness = {"at": revision, "cluster": self.cluster}
+        return Pages(self._session, _copy({"rows": member}), size, lambda: self._freshness(min, at))
 
-    async def explain(self, members: Members) -> dict[str, str]:
+    @raises_when_awaited
+    def explain(self, members: Members) -> Pending[dict[str, str]]:
         """Each member's plan, as text for people to read."""
-        answer = await Call(self._session, "explain", {"members": _copy(members)}).begin()
-        return dict(answer["plans"])
+        asked = _copy(members)
+
+        async def read() -> dict[str, str]:
+            return dict((await Call(self._session, "explain", {"members": asked}).begin())["plans"])
+
+        return read()
 
     def watch(
         self,
@@ -212,15 +230,9 @@ class AsyncClient:
         self._session.add(watch)
         return AsyncGroup(watch, self)
 
-    async def changes(self, after: int | str) -> AsyncGenerator[Revision, None]:
+    def changes(self, after: int | str) -> Reader[Revision]:
         """Every revision later than `after`, which is best the `place` of the last one handled."""
-        feed = Feed(self._session, parse_place(after))
-        self._session.add(feed)
-        try:
-            while revision := await feed.take():
-                yield revision
-        finally:
-            feed.close()
+        return Revisions(self._session, after)
 
     def close(self) -> None:
         """Ends every group and feed, and fails every unanswered request."""

@@ -97,7 +97,9 @@ class CommitCall(Call):
         is_time_known = can_correct or not is_first or now.revision_time > 0
         own = self._doubt.deadline(now) if is_time_known else math.inf
         given = self._given_deadline
-        self._may_expire_unseen |= own < given or self._doubt.is_assumed or self._doubt.is_overdue(now)
+        self._may_expire_unseen |= (
+            own < given or self._doubt.is_assumed or self._doubt.is_overdue(now)
+        )
         if own < given:
             return {"deadline": own, "first": True} if can_correct else {"deadline": own}
         return {} if given == math.inf else {"deadline": given}

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import threading
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -38,6 +39,16 @@ class ProtocolError(Exception):
     """A node sent something that cannot follow what came before. The client leaves that node."""
 
 
+class ClientThread(threading.Thread):
+    """The blocking client's own thread, which no code of the caller's may end."""
+
+
+def ends_the_loop(error: BaseException) -> bool:
+    """Whether the caller's code asks to leave an event loop that is the caller's to end."""
+    is_exit = isinstance(error, SystemExit | KeyboardInterrupt)
+    return is_exit and not isinstance(threading.current_thread(), ClientThread)
+
+
 def error_of(message: Message) -> AbreastError:
     return AbreastError(message["code"], message.get("message", ""), message)
 
@@ -56,7 +67,9 @@ def tell(listener: Callable[[T], object] | None, event: T) -> None:
     try:
         if listener:
             listener(event)
-    except Exception:
+    except BaseException as error:
+        if ends_the_loop(error):
+            raise
         log.exception("a listener failed")
 
 

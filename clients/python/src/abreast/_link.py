@@ -97,6 +97,11 @@ class Link:
         return (self._current.holder if self._current else None) or self.hello.get("writers")
 
     @property
+    def is_silent(self) -> bool:
+        current = self._current  # Another thread may be asking.
+        return current is not None and clock.now() - current.heard_at > SILENCE_MS
+
+    @property
     def message_length(self) -> int:
         return self._current.message_length if self._current else 0
 

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from ._errors import AbreastError, Message, ProtocolError
-from ._results import Row, Rows, State, result_of
+from ._results import Row, Rows, State, result_of, row_of
 from ._values import dump, wrap
 
 Result = Rows | AbreastError
@@ -51,7 +51,7 @@ def _edit(base: Result, edit: Message) -> Rows:
         end = start + position - len(rows)
         if not start <= end <= len(kept):
             raise misfit
-        rows += *kept[start:end], tuple(row)
+        rows += *kept[start:end], row_of(row)
         start = end
     rows += kept[start:]
     if len(rows) != edit.get("count"):

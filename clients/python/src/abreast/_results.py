@@ -3,11 +3,12 @@
 import hashlib
 import re
 import struct
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple
 
 from ._errors import AbreastError, Message, error_of
+from ._frozen import freeze, thaw
 from ._values import wrap
 
 Row = tuple[Any, ...]
@@ -22,8 +23,8 @@ class Rows:
     rows: tuple[Row, ...]
 
     def records(self) -> list[dict[str, Any]]:
-        """The rows as dictionaries, keyed by column."""
-        return [dict(zip(self.columns, row, strict=True)) for row in self.rows]
+        """The rows as dictionaries, keyed by column. They are copies, which you may change."""
+        return [dict(zip(self.columns, map(thaw, row), strict=True)) for row in self.rows]
 
 
 @dataclass(frozen=True)
@@ -60,7 +61,7 @@ class State:
         """The guards that hold while these members, or all, still have this state's rows."""
         guards = []
         for name in names or self.members:
-            guard = dict(self._queries[name])
+            guard = thaw(self._queries[name])
             guard["unchanged"] = guard.pop("query", None) or {"name": guard.pop("name")}
             digest = hashlib.sha256(b"".join(_digested(wrap(self[name].rows))))
             guards.append({**guard, "member": name, "digest": digest.hexdigest()})
@@ -113,8 +114,12 @@ def parse_place(place: int | str) -> Place:
     return Place(parts[1], int(parts[2]), int(parts[3]) if parts[3] else None)
 
 
+def row_of(values: Iterable[object]) -> Row:
+    return tuple(map(freeze, values))
+
+
 def rows_of(member: Message) -> Rows:
-    return Rows(tuple(member["columns"]), tuple(map(tuple, member["rows"])))
+    return Rows(tuple(member["columns"]), tuple(map(row_of, member["rows"])))
 
 
 def result_of(member: Message) -> Rows | AbreastError:

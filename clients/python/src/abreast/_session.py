@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from . import _clock as clock
 from ._delay import Delay
 from ._errors import AbreastError, Message, closed_error, error_of, is_transient
+from ._home import Home
 from ._link import Link, Options
 from ._quarantine import Loss, Quarantine
 from ._values import request
@@ -78,6 +79,7 @@ class Subscription(Operation):
 
 class Session:
     def __init__(self, urls: Sequence[str], options: Options) -> None:
+        self.home = Home()
         self.timeout_ms = options.get("timeout", 30) * 1000
         # Those of this client's last commit, and of the latest that any node has mentioned.
         self.written_revision = self.newest_revision = self.revision_time = 0
@@ -91,6 +93,7 @@ class Session:
         self.link = Link(urls, options, self)
 
     def add(self, operation: Operation) -> None:
+        self.home.check()
         if self.link.state.status == "closed":
             operation.failed(closed_error(), answered=False)
         elif len(self._operations) >= _MOST_OPERATIONS:

@@ -2,36 +2,48 @@
 
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import date, datetime, time, timedelta
+from typing import Any, SupportsIndex
 from zoneinfo import ZoneInfo
 
 _DURATION = re.compile(r"P(?:(-?\d+)D)?(?:T(?:(-?\d+)H)?(?:(-?\d+)M)?(?:(-?[\d.]+)S)?)?")
 
 
-# These keep the text that a node sent, so nanoseconds survive a round trip and count in a digest.
-# A value that is computed from one has no text.
-class DateTime(datetime):
+class _WithText:
+    """Keeps the text that a node sent, so nanoseconds survive a round trip and count in a digest.
+
+    A copy has the text too, but a value that is computed from this one has none.
+    """
+
     iso: str
 
+    def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
+        # Earlier protocols leave out `fold`.
+        return *super().__reduce_ex__(4)[:2], vars(self)
 
-class Time(time):
-    iso: str
+
+class DateTime(_WithText, datetime):
+    pass
 
 
-class Duration(timedelta):
-    iso: str
+class Time(_WithText, time):
+    pass
+
+
+class Duration(_WithText, timedelta):
+    pass
 
 
 def _parse_datetime(text: str) -> datetime:
     moment, _, zone = text.partition("[")
     value = DateTime.fromisoformat(moment)
     if zone:
-        try:
-            local = datetime.fromisoformat(moment).astimezone(ZoneInfo(zone[:-1]))
-            fields = *local.timetuple()[:6], local.microsecond, local.tzinfo
-            value = DateTime(*fields, fold=local.fold)
-        except KeyError:
-            pass  # This machine doesn't know the zone, and the offset gives the same instant.
+        # This machine may not know the zone, or have other rules for it. The offset then stays.
+        with suppress(KeyError):
+            fields = *value.timetuple()[:6], value.microsecond, ZoneInfo(zone[:-1])
+            zoned = (DateTime(*fields, fold=fold) for fold in (0, 1))
+            value = next((it for it in zoned if it.utcoffset() == value.utcoffset()), value)
     value.iso = text
     return value
 

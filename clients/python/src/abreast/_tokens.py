@@ -8,7 +8,7 @@ import math
 from collections.abc import Awaitable, Callable
 
 from . import _clock as clock
-from ._errors import Message, log
+from ._errors import Message, ends_the_loop, log
 
 TokenSource = Callable[[], str | Awaitable[str]]
 
@@ -80,7 +80,9 @@ class Tokens:
     async def _take(self, number: int) -> None:
         try:
             token = await self._ask()
-        except Exception:
+        except BaseException as error:
+            if isinstance(error, asyncio.CancelledError | GeneratorExit) or ends_the_loop(error):
+                raise
             if number >= self._answered:
                 log.warning("the token source failed; asking it again", exc_info=True)
                 self._refresh.set(_LEAST_WAIT_MS, self._fetch)

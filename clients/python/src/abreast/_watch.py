@@ -3,10 +3,10 @@
 import asyncio
 from collections.abc import Callable
 from dataclasses import replace
-from types import MappingProxyType
 
 from . import _clock as clock
 from ._errors import AbreastError, Message, ProtocolError, error_of, log, settle, tell
+from ._frozen import FrozenDict
 from ._modifies import Change, Modifies
 from ._pushes import apply_push
 from ._quarantine import Quarantine
@@ -122,13 +122,19 @@ class Watch(Subscription):
         if self._on_state and not self.is_closing:
             log.error("a group has ended: %s", error)
 
-    async def modify(self, change: Change) -> State:
+    def as_of_now(self, state: State) -> State:
+        """A loop that stands still can't mark a state stale, so its reader has to."""
+        if state.live and (self.session.link.is_silent or not self.session.home.loop.is_running()):
+            return replace(state, stale_reason="the client has stopped hearing from its node")
+        return state
+
+    def modify(self, change: Change) -> asyncio.Future[State]:
         if self.error:
             raise self.error
         outcome: asyncio.Future[State] = asyncio.Future()
         self._modifies.add(change, outcome)
         self._send_modify()
-        return await outcome
+        return outcome
 
     async def sync(self, revision: int) -> State:
         if not isinstance(revision, int) or not 0 <= revision < 1 << 53:
@@ -183,7 +189,7 @@ class Watch(Subscription):
         if change or not self._modifies.open:
             self.quarantine.answered()
         self._is_caught_up = True
-        state = State(revision, time, MappingProxyType(results), self._stale_reason, members)
+        state = State(revision, time, FrozenDict(results), self._stale_reason, members)
         if change:
             self._version += 1
             self._modifies.took_effect(state)
