@@ -143,9 +143,7 @@ export class CommitCall extends Call {
   #withhold(message, code = "outcome_forgotten") {
     this.#wasWithheld = true;
     clearTimeout(this.timeout);
-    this.timeout = setTimeout(() =>
-      this.session.fail(this, { code, message }),
-    );
+    this.timeout = setTimeout(() => this.session.fail(this, { code, message }));
   }
 
   /**
