@@ -19,9 +19,11 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -30,6 +32,8 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 @Command(
     name = "define",
@@ -100,7 +104,7 @@ final class DefineCommand implements Callable<Integer> {
       return Exit.OK;
     }
     if (upgrade != null) {
-      return check(UpgradeReview.of(upgrade, decode(List.of(stored()))));
+      return check(UpgradeReview.of(upgrade, decode(List.of(stored())), labelsOfOneVertex()));
     }
     if (check) {
       return check(file == null ? List.of(stored()) : withKept(read(file)));
@@ -149,6 +153,20 @@ final class DefineCommand implements Callable<Integer> {
               .formatted(source));
     }
     return DefinitionJson.encode(saved.all());
+  }
+
+  /** Each first label with the further ones that the schema lists. A source tells of none. */
+  private List<Set<String>> labelsOfOneVertex() throws IOException, InterruptedException {
+    List<Set<String>> sharing = new ArrayList<>();
+    if (source == null) {
+      for (JsonNode first :
+          JsonMapper.shared().readTree(connection.get("/v1/schema")).path("labels")) {
+        Set<String> labels = new HashSet<>(Set.of(first.path("name").asString()));
+        first.path("other_labels").forEach(other -> labels.add(other.asString()));
+        sharing.add(labels);
+      }
+    }
+    return sharing;
   }
 
   /** A file, after the stored definitions that it joins. It needs no cluster if none is named. */

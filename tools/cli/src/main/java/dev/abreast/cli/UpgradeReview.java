@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -19,10 +20,11 @@ import java.util.TreeMap;
  */
 record UpgradeReview(Path path, boolean isNew, UpgradeFile file, Map<String, Definition> stored) {
   /** Writes a proposal only if there is no file yet, since that may hold an admin's edits. */
-  static UpgradeReview of(Path path, Map<String, Definition> stored) throws IOException {
+  static UpgradeReview of(Path path, Map<String, Definition> stored, List<Set<String>> sharing)
+      throws IOException {
     boolean isNew = Files.notExists(path);
     if (isNew) {
-      Files.write(path, Proposal.draft(stored), CREATE_NEW);
+      Files.write(path, Proposal.draft(stored, sharing), CREATE_NEW);
     }
     return new UpgradeReview(path, isNew, UpgradeOption.read(path), stored);
   }

@@ -11,9 +11,11 @@ import dev.abreast.model.Definition;
 import dev.abreast.model.Definition.Policy;
 import dev.abreast.server.upgrade.UpgradeFile.Item;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -31,7 +33,10 @@ public final class Proposal {
   private final SortedMap<String, Definition> forConsoles = new TreeMap<>();
   private final SortedMap<String, Policy> newPolicies = new TreeMap<>();
 
-  private Proposal(Map<String, Definition> stored) {
+  private final List<Set<String>> sharing;
+
+  private Proposal(Map<String, Definition> stored, List<Set<String>> sharing) {
+    this.sharing = sharing;
     this.stored = stored;
     stored.forEach((name, definition) -> {
       if (definition instanceof Policy policy) {
@@ -42,9 +47,13 @@ public final class Proposal {
     });
   }
 
-  /** The file's text. */
-  public static byte[] draft(Map<String, Definition> stored) {
-    var proposal = new Proposal(stored);
+  /**
+   * The file's text.
+   *
+   * @param sharing sets of labels that are known to occur on one vertex
+   */
+  public static byte[] draft(Map<String, Definition> stored, List<Set<String>> sharing) {
+    var proposal = new Proposal(stored, sharing);
     proposal.choosePolicies();
     return UpgradeFile.encode(proposal.items());
   }
@@ -99,7 +108,19 @@ public final class Proposal {
   }
 
   private String limitsOn(Definition definition) {
-    return namesIn(storedPolicies, Reach.of(definition)::isLimitedBy);
+    Reach reach = Reach.of(definition);
+    return namesIn(
+        storedPolicies,
+        policy ->
+            reach.isLimitedBy(policy) || (reach.mayBeLimitedBy(policy) && meets(reach, policy)));
+  }
+
+  /** Whether a vertex with a label that a definition names has the policy's label too. */
+  private boolean meets(Reach reach, Policy policy) {
+    return sharing.stream()
+        .anyMatch(labels ->
+            labels.contains(policy.subject())
+                && !Collections.disjoint(labels, reach.named().labels()));
   }
 
   private static <T> String namesIn(Map<String, T> all, Predicate<T> test) {

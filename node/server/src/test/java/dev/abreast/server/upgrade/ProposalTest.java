@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.model.Definition;
 import dev.abreast.model.Definition.Policy;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,7 +119,16 @@ class ProposalTest {
   }
 
   @Test
-  void soItIsForAnEdge() {
+  void noMarkLiftsThePolicyOfAFurtherLabelThatIsInUse() {
+    var stored = definitions(TRUCKS, query("vans", "MATCH (v:Van) RETURN v"));
+    byte[] file = Proposal.draft(stored, List.of(Set.of("Van", "Truck")));
+
+    assertThat(UpgradeFile.decode(file).changesTo(stored)).containsOnlyKeys("trucks");
+    assertThat(new String(file, UTF_8)).contains("A mark would show what 'trucks' hides");
+  }
+
+  @Test
+  void anEdgesNameThatIsUsedAgainIsAnotherVariableToo() {
     String policy = "'secrets':{'type':'KNOWS','visible':'this.open'}";
     String text = "MATCH (:A)-[e:AT]->(b:B) WITH b MATCH (b)-[e]->(:B) RETURN e";
 
@@ -143,7 +154,7 @@ class ProposalTest {
   private static Map<String, String> proposed(String... entries) {
     Map<String, Definition> stored = definitions(entries);
     Map<String, String> changes = new TreeMap<>();
-    UpgradeFile.decode(Proposal.draft(stored))
+    UpgradeFile.decode(Proposal.draft(stored, List.of()))
         .changesTo(stored)
         .forEach((name, definition) -> {
           if (definition instanceof Policy policy) {
@@ -158,6 +169,6 @@ class ProposalTest {
   }
 
   private static String text(String... entries) {
-    return new String(Proposal.draft(definitions(entries)), UTF_8);
+    return new String(Proposal.draft(definitions(entries), List.of()), UTF_8);
   }
 }

@@ -41,7 +41,7 @@ class UpgraderTest {
           query("depots", "MATCH (d:Depot) RETURN d.name"));
   private static final Map<String, Definition> UNMARKED =
       definitions(query("depots", "MATCH (d:Depot) RETURN d.name"));
-  private static final UpgradeFile FILE = UpgradeFile.decode(Proposal.draft(OLD));
+  private static final UpgradeFile FILE = UpgradeFile.decode(Proposal.draft(OLD, List.of()));
 
   @AutoClose private final Graph voter = new Graph(GraphOptions.DEFAULT, FeatureLevel.TEN);
   @AutoClose private final Graph replica = new Graph();
