@@ -174,7 +174,9 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | --- | --- | --- |
 | `Coverage` | a text can name a label or type only in the grammar's rule `labels` | walking the whole parse tree, and `CoverageTest`. What a pattern finds is tested by `Sealing` in any case. Its two caches hold 2M characters each |
 | `EarlierPolicies` | a statement changes no hidden element, so only a policy that reads other elements can come to allow one, unless a plain change came first | `RandomWritePoliciesTest`, whose oracle tests every policy in both graphs. It keeps compiled conditions of at most 512 Ki characters |
-| `WriteConditions.grounded` | a condition that is not circular finds only elements that pass without the tested one | `isCircular`, which takes a vertex with no label for any, and `WritePoliciesTest`. It keeps the conditions of at most 512 Ki characters of policies |
+| `Cycles` | a rule that lies on no cycle reads only elements that pass without the tested one | `PolicyPatterns.finds`, which takes a vertex with no label, a chain and an edge's end for any label, and `RandomRightsTest`. At most 512 Ki characters of policies stay compiled |
+| `WriteOrder` | the graph under a sketch doesn't change while the sketch is used | the check being the commit's last statement. Each trial is paid from the commit's steps and memory |
+| `UntypedParameters` | a function other than an index or a slice decides its result's type | `UntypedParametersTest`. Its two caches hold 1 Mi characters each |
 | `FirstChains` | a search matches the least chain by length and then by its edges | `ListedPathsTest`, against the spelling with no bound. It keeps a row for each listed path, within the view's limit |
 | `comparesOwnKey` in the client | two expressions that are spelled alike, with no `AS` between them, have one value | `pages.test.js`. Any other list is compared with its uncut rows |
 | `WriteCheck` | every change of a commit passes through `Transaction` | its statement being the last, and `RandomWritePoliciesTest`, which compares whole graphs |

@@ -34,6 +34,7 @@ Testing an element when it is first touched would have been wrong, since earlier
 | Which form does `define` store? | It offers the new form, and the old only if the log refuses that and the node is at the level of an older release. Without the second test, a new cluster that rose between the two attempts would get a policy that checks nothing |
 
 Later fixes narrowed two of these choices: [what may vouch for itself](bugs/write-vouched-for-itself.md) and [the ends of deleted edges](bugs/two-writes-handed-a-vertex-over.md).
+Since 0.12.0, [a write that sees all is tested](bugs/mark-ended-the-checks-of-a-write.md), [an older policy checks writes](bugs/old-policy-checked-no-writes.md), and writes must pass [in some order](order-of-writes.md).
 
 ## The tests
 
