@@ -53,8 +53,8 @@ These are the largest batches that fitted one commit's steps, found to within 5%
 | Members of a stored team | 4,250 | 3,375 |
 | Members of a new team | 3,750 | 3,000 |
 | New teams of one admin | 187 | 163 |
-| New folders in a stored one | 2,312 | 2,062 |
-| New rows, whose edges anyone may write | 3,375 | 3,375 |
-| New rows, whose edges need a member | 2,750 | DOCS |
+| New folders in a stored one | 2,312 | 2,000 |
+| New rows, whose edges anyone may write | 3,375 | 3,125 |
+| New rows, whose edges need a member | 2,750 | 2,875 |
 
 A commit may now use a right that it has soundly gained, so it can move a folder into a new parent. A founding still gives a right over stored rows that name the new team's id in a property, since nothing leads from a team to those.
