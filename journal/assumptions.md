@@ -226,3 +226,5 @@ Its first three failures on the mended code were its own. In a console's own tex
 | A part for each value | the value is no vertex | `ValueCuts.isPlain` and `listsPlainValues` |
 | A sieve's region | it may take in too much | `Region.widenedTo`, at 64 spans. `WatchIndex.sharedBytes` counts sieves and boxes |
 | A row view's copies of rows | they fit in memory | `RowFrame.keep`, which hands over past 2 MiB |
+| [A commit's user](repeats-and-users.md), in the clients | issuer, subject and role tell users apart | the protocol cases of `tokens.json`. Each open commit refers to one name |
+| [A feed's integers](bugs/mirror-turns-integers-into-doubles.md), in JavaScript | a node writes every double with a point or an exponent | `ValueJson.writeDouble`. It keeps one copy of a `set`, while the consumer holds that `set` |

@@ -31,7 +31,7 @@ Over HTTP, commands read the id and the time from `/v1/status`, and send them as
 
 A recovered cluster must tell its predecessor's id from a stranger's, on replicas too. A field in checkpoints would have been a new format, and the id already reaches every node. So the new id is `OLD-NEW`.
 A keyed commit that names `OLD` goes to the log with a deadline of 0. The log gives the first outcome if it has one, and else `expired`, which the node reports as `outcome_forgotten`.
-After two recoveries the oldest id gets `wrong_cluster`, which the clients [report as `outcome_forgotten`](bugs/second-recovery-disowned-a-commit.md).
+After two recoveries the oldest id gets `wrong_cluster`, which the clients [report as `outcome_forgotten`](bugs/second-recovery-disowned-a-commit.md). They now do so [in any other cluster](bugs/repeat-from-a-new-client-is-called-unapplied.md).
 
 ## Using up a key
 

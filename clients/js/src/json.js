@@ -1,6 +1,7 @@
 import { toDate, toText } from "./dates.js";
 /** @import { Message } from "./messages.js" */
 import { AbreastError } from "./error.js";
+import { noteIntegers, withIntegers } from "./feed-integers.js";
 
 const REQUEST_BYTES = 16 << 20;
 /** For the fields that are added to a request as it is sent, or sent again. */
@@ -76,7 +77,7 @@ function write(value, path) {
     if (Number.isNaN(date.getTime())) refuse(path, "is an invalid Date");
     return JSON.stringify({ $datetime: toText(date) });
   }
-  const object = /** @type {Record<string, unknown>} */ (value);
+  const object = withIntegers(/** @type {object} */ (value));
   if (typeof object.toJSON === "function") return writeAt(object.toJSON(), path, "toJSON()");
   const names = Object.keys(object);
   // An instance with no fields of its own keeps its data where JSON doesn't look.
@@ -139,7 +140,10 @@ function refuse(path, problem) {
  */
 export function decode(text) {
   const message = JSON.parse(text);
-  return /** @type {Message} */ (settle(message, message?.op === "changed"));
+  const isFeed = message?.op === "changed";
+  const settled = /** @type {Message} */ (settle(message, isFeed));
+  if (isFeed) noteIntegers(message, text);
+  return settled;
 }
 
 /**

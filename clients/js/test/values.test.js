@@ -19,6 +19,16 @@ test("a whole number is a double in a property or a parameter, and an integer el
   }
 });
 
+test("a feed's changes are sent on with the kinds of number that they had", () => {
+  const set = '{"n":7,"x":7.0,"big":1.0E10,"all":[1,2.0],"a:1.5":3,"s":"[1.5"}';
+  const text = `{"op":"changed","revisions":[{"do":[{"put":["T",1],"set":${set}}]}]}`;
+  const [revision] = decode(text).revisions;
+  expect(revision.do[0].set).toEqual(JSON.parse(set));
+  expect(encode({ do: revision.do })).toContain(
+    '{"n":{"$int":"7"},"x":7.0,"big":10000000000.0,"all":[{"$int":"1"},2.0],"a:1.5":{"$int":"3"},"s":"[1.5"}',
+  );
+});
+
 test("a map that only looks like a wrapped number stays a map", () => {
   const maps = [{ $int: "many" }, { $double: "x" }, { $int: "1", other: 2 }];
   expect(decode(JSON.stringify({ maps }))).toEqual({ maps });

@@ -165,8 +165,11 @@ class Player:
         self.track(name, self.client.query(step["members"], min=step.get("min")))
 
     def do_pages(self, name, step):
+        pages = self.client.query_pages(step["member"], size=step["size"])
+        spoil({"given": step["member"]})
+
         async def read():
-            async for page in self.client.query_pages(step["member"], size=step["size"]):
+            async for page in pages:
                 self.fed += [value for (value,) in page.rows]
             return page
 

@@ -1,6 +1,7 @@
 // All helpers of the scripts here, in ../../old-disks and in ../../odd-nodes.
 module.exports = {
   ...require("./clients"),
+  ...require("./clocks"),
   ...require("./disks"),
   ...require("./harness"),
   ...require("./network"),

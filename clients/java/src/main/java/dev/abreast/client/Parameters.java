@@ -1,6 +1,7 @@
 package dev.abreast.client;
 
 import dev.abreast.model.Member;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,11 +11,14 @@ import org.jspecify.annotations.Nullable;
 final class Parameters {
   private Parameters() {}
 
-  /** The same members, sharing no map or list with the caller. */
+  /**
+   * The same members, sharing no map or list with the caller. A state shows them, so none can be
+   * changed.
+   */
   static Map<String, Member> detach(Map<String, Member> members) {
     var copies = new LinkedHashMap<String, Member>();
     members.forEach((name, member) -> copies.put(name, detach(member)));
-    return copies;
+    return Collections.unmodifiableMap(copies);
   }
 
   static Member detach(Member member) {
@@ -24,7 +28,7 @@ final class Parameters {
   private static Map<String, @Nullable Object> copy(Map<?, ? extends @Nullable Object> map) {
     var copy = new LinkedHashMap<String, @Nullable Object>();
     map.forEach((name, value) -> copy.put(name.toString(), copyValue(value)));
-    return copy;
+    return Collections.unmodifiableMap(copy);
   }
 
   private static @Nullable Object copyValue(@Nullable Object value) {

@@ -11,6 +11,7 @@ import dev.abreast.protocol.Request;
 import dev.abreast.protocol.RequestJson;
 import dev.abreast.protocol.Response;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -180,7 +181,7 @@ final class Watch extends Subscription {
     var next = new LinkedHashMap<>(members);
     modify.drop().forEach(next::remove);
     next.putAll(modify.set());
-    return next;
+    return Collections.unmodifiableMap(next);
   }
 
   private static boolean reaches(Sync sync, GroupState state) {
