@@ -348,7 +348,7 @@ class ListedPathsTest {
   }
 
   @Test
-  void aViewWhoseSearchPassesALimitListsAgainUntilTheSearchFits() {
+  void aSearchThatPassesALimitIsRefusedUnlessTheListingNoLongerFails() {
     Member query =
         new Member(
             "MATCH (:Depot {id: -1})-[r:ROAD*1..2 WHERE 2 / r.km > 0]->()-[:ROAD]->(c)"
@@ -369,25 +369,20 @@ class ListedPathsTest {
       Watched watched = new Watched(planner, key, roads.graph);
       assertThat(watched.catchUp().rows()).isEqualTo(rows);
 
-      Failure inDoubt = new QueryError("division by zero").unsettled().failure();
       roads.commit(road(-3, -2, 0L));
-      assertThat(watched.catchUp().failure())
-          .isEqualTo(inDoubt)
-          .isEqualTo(Watched.read(planner, key, roads.graph.pinNewest()).failure());
-      long work = watched.view.work();
-      roads.commit(Warehouse.unlink(depot(-2), "ROAD", depot(far)));
-      assertThat(watched.catchUp().failure()).isEqualTo(inDoubt);
-      assertThat(watched.view.work() - work).isLessThan(1000);
-
-      roads.commit(road(-3, -2, 1L));
-      assertThat(watched.catchUp().failure()).isNull();
-      roads.commit(road(-3, -2, 0L));
-      assertThat(watched.catchUp().failure()).isEqualTo(inDoubt);
-
-      for (int id = 2; id < far; id++) {
-        roads.commit(Warehouse.unlink(depot(-2), "ROAD", depot(id)));
-        watched.catchUp();
+      for (Runnable asks :
+          List.<Runnable>of(
+              watched::catchUp, () -> Watched.read(planner, key, roads.graph.pinNewest()))) {
+        assertThatThrownBy(asks::run)
+            .isInstanceOfSatisfying(
+                AbreastException.class,
+                refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.TOO_EXPENSIVE));
       }
+
+      for (int id = 2; id <= far; id++) {
+        roads.commit(Warehouse.unlink(depot(-2), "ROAD", depot(id)));
+      }
+      watched = new Watched(planner, key, roads.graph);
       assertThat(watched.catchUp().rows()).containsExactly(List.of(2L));
 
       roads.commit(road(-3, -2, 1L));

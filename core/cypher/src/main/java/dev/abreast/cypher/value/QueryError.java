@@ -85,13 +85,6 @@ public final class QueryError extends RuntimeException implements Comparable<Que
     return stage > otherStage;
   }
 
-  /** This error of a query whose searched form, which might not fail, has passed a limit. */
-  public QueryError unsettled() {
-    String doubt =
-        "; that may be only on a longer path, but the search for the shortest is too expensive";
-    return new QueryError(stage, text + doubt);
-  }
-
   /** The lesser of this error and another, if there is another. */
   public QueryError least(@Nullable QueryError other) {
     return other == null || compareTo(other) <= 0 ? this : other;

@@ -45,10 +45,6 @@ public class Output {
     return error;
   }
 
-  public final Output failingWith(QueryError other) {
-    return new Output(other, rows, columns);
-  }
-
   public final RowTree tree() {
     return rows;
   }
