@@ -5,12 +5,14 @@ import static dev.abreast.view.Warehouse.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.abreast.cypher.Policies;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.view.terms.ViewLimits;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,28 @@ final class LongValuesTest {
     assertThatExceptionOfType(AbreastException.class)
         .isThrownBy(() -> warehouse.read(query))
         .satisfies(failure -> assertThat(failure.code()).isEqualTo(ErrorCode.TOO_EXPENSIVE));
+  }
+
+  @Test
+  void aPolicyWhoseListIsTooLargeHidesNoRowInSilence() {
+    try (var large = new Warehouse(20)) {
+      for (int i = 0; i < 20; i++) {
+        large.commit(put(Warehouse.item(i), Map.of("key", i + "x".repeat(900_000))));
+      }
+      large.commit(put(Warehouse.item(0), Map.of("key", "ann")));
+      var policies =
+          new Policies(Map.of("Site", "$auth.sub IN [(this)-[:HAS]->(i:Item) | i.key]"), Map.of());
+      var query =
+          new Member("MATCH (s:Site {id: $id}) RETURN s.id", Map.of("id", 1L, "auth.sub", "ann"));
+      var key = large.planner.key(policies.whereMixed(Set.of()).applyTo(query, Policies.Use.NAMED));
+
+      assertThatExceptionOfType(AbreastException.class)
+          .isThrownBy(() -> Watched.read(large.planner, key, large.graph.pinNewest()))
+          .withMessageContaining("a value is too large");
+      assertThatExceptionOfType(AbreastException.class)
+          .isThrownBy(new Watched(large.planner, key, large.graph)::catchUp)
+          .withMessageContaining("a value is too large");
+    }
   }
 
   @Test

@@ -7,10 +7,13 @@ import dev.abreast.cypher.value.Entity;
 import dev.abreast.cypher.value.Lists;
 import dev.abreast.cypher.value.Logic;
 import dev.abreast.cypher.value.Quantifier;
+import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.Regex;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.SearchableList;
 import dev.abreast.graph.Name;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -90,6 +93,23 @@ public final class Scalars {
    */
   public static Scalar remembered(Scalar scalar, boolean readsClock) {
     return frame -> frame.memo().valueOf(scalar, readsClock ? frame.clockMillis() : 0, frame);
+  }
+
+  /**
+   * A test that rejects a row for which it fails. Whether a value that is too large is built
+   * depends on the plan, so that failure refuses the query instead.
+   */
+  public static Scalar permission(Scalar test) {
+    return frame -> {
+      try {
+        return Logic.truth(test.eval(frame));
+      } catch (QueryError error) {
+        if (Bounds.isTooLarge(error)) {
+          throw new AbreastException(ErrorCode.TOO_EXPENSIVE, error.failure().message());
+        }
+        return false;
+      }
+    };
   }
 
   public static Scalar tentative(Scalar test, Scalar fallback) {
