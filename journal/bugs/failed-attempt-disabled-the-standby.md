@@ -11,7 +11,7 @@ Its folder had a voter's files and no address, which looked like a missing voter
 
 ## Fix
 A folder with no address that has never caught up is nobody's, which also frees the standbys that are stuck already. A newcomer stores its address before it is added.
-The leader takes the chosen standby again if that has restarted, and a lost election no longer costs ten minutes.
+The leader takes the chosen standby again if that has restarted, and neither a lost election nor the voter's return costs ten minutes.
 
 ## Test
 `FormerVoterTest.aNewcomerThatWasNeverAddedIsReadyAsAReplicaThoughAVoterIsDown`, and the fault suite's `replace-by-standby`.

@@ -97,7 +97,7 @@ final class Replacement {
                 raft.leadingTerm() == term
                     && Set.copyOf(raft.voters()).equals(Set.copyOf(voters))
                     && absences.silenceNanos(absent) >= waitNanos);
-    var _ = attempt.run().whenComplete((_, problem) -> end(standby, absent, term, problem));
+    var _ = attempt.run().whenComplete((_, problem) -> end(standby, absent, attempt, problem));
     return new RaftMessages.Promotion(voters);
   }
 
@@ -115,7 +115,7 @@ final class Replacement {
   }
 
   private synchronized void end(
-      Address standby, Address absent, long term, @Nullable Throwable problem) {
+      Address standby, Address absent, Attempt attempt, @Nullable Throwable problem) {
     chosen = null;
     String voters = String.join(",", Peers.texts(raft.voters()));
     if (problem == null) {
@@ -129,8 +129,8 @@ final class Replacement {
           absent);
       return;
     }
-    // A lost election says nothing against the standby.
-    if (raft.leadingTerm() == term) {
+    // A lost election or the voter's return says nothing against the standby.
+    if (attempt.isNeeded.getAsBoolean()) {
       restUntilNanos = System.nanoTime() + REST_NANOS;
     }
     Throwable cause = problem instanceof CompletionException ? problem.getCause() : problem;
