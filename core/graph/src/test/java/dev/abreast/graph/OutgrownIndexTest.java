@@ -6,6 +6,7 @@ import dev.abreast.cypher.Policies;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.EdgeId;
 import dev.abreast.model.Failure;
 import dev.abreast.model.Member;
 import dev.abreast.model.Outcome;
@@ -15,6 +16,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -71,17 +73,35 @@ final class OutgrownIndexTest {
     assertLacksTheIndex();
   }
 
+  @Test
+  void aLargeCommitThatIsRefusedDoesNotCostTheIndex() {
+    use(new Graph(SMALL));
+    store(0, 1000);
+    assertFindsTheDocument();
+    List<Change> changes = new ArrayList<>();
+    LongStream.range(1000, MANY).forEach(id -> changes.add(put(id)));
+    changes.add(
+        new Change.Link(
+            new EdgeId(new VertexId("Doc", 0L), "OF", new VertexId("Doc", -1L)), Update.NONE));
+    assertThat(voter.commit(new Commit(List.of(), changes))).isInstanceOf(Failure.class);
+    assertFindsTheDocument();
+    assertThat(voter.leader.graph.stats().indexes()).isEqualTo(2);
+  }
+
+  private static Change put(long id) {
+    List<Long> readers = LongStream.range(0, 250).boxed().toList();
+    Update update = Update.setting(Map.of("ref", PREFIX + id, "readers", readers));
+    return new Change.Put(new VertexId("Doc", id), update);
+  }
+
   private void use(Graph graph) {
     voter.leader.graph.close();
     voter.leader.graph = graph;
   }
 
   private void store(long from, long to) {
-    List<Long> readers = LongStream.range(0, 250).boxed().toList();
     for (long id = from; id < to; id++) {
-      Update update = Update.setting(Map.of("ref", PREFIX + id, "readers", readers));
-      assertThat(voter.commit(Commit.of(new Change.Put(new VertexId("Doc", id), update))))
-          .isInstanceOf(Committed.class);
+      assertThat(voter.commit(Commit.of(put(id)))).isInstanceOf(Committed.class);
     }
   }
 

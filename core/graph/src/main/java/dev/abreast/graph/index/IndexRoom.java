@@ -84,10 +84,7 @@ final class IndexRoom {
    * the graph's limit falls in time to stop them.
    */
   @Nullable PropertyIndex nextToGo() {
-    long inBlock = store.undo.head() - store.history.pinNewest().position;
-    boolean isLarge =
-        inBlock + all.stream().mapToLong(index -> index.moves.heldBytes()).sum()
-            > LARGE_BLOCK_BYTES;
+    boolean isLarge = isInLargeBlock();
     long forReaders = Math.min(memory() / LEAST_SHARE, isLarge ? SLACK_BYTES : Long.MAX_VALUE);
     if (weight(false) > forReaders) {
       return heaviest(false);
@@ -97,6 +94,13 @@ final class IndexRoom {
     return isLarge && canDoWithout && weight(true) > memory() / LEAST_KEPT_SHARE
         ? heaviest(true)
         : null;
+  }
+
+  /** Whether the block being applied holds much memory that it will give back. */
+  boolean isInLargeBlock() {
+    long inBlock = store.undo.head() - store.history.pinNewest().position;
+    return inBlock + all.stream().mapToLong(index -> index.moves.heldBytes()).sum()
+        > LARGE_BLOCK_BYTES;
   }
 
   private PropertyIndex heaviest(boolean isKept) {

@@ -173,7 +173,7 @@ public final class Indexes {
   public void keepWhileItFits(IndexDefinition definition, int slices, long revision) {
     for (int left = slices; left > 0 && !isProved(definition) && !hasOutgrown(definition); left--) {
       keep(definition, 1, revision);
-      dropOutgrown();
+      dropOutgrown(true);
     }
   }
 
@@ -186,10 +186,16 @@ public final class Indexes {
     return sizeThen != null && store.size.keptBytes() > sizeThen - sizeThen / 4;
   }
 
-  /** A step may be open. */
+  /** A step may be open. An index that only a large block has pushed out may be built again. */
   public void dropOutgrown() {
+    dropOutgrown(false);
+  }
+
+  private void dropOutgrown(boolean isBuilding) {
     for (PropertyIndex next; (next = room.outgrownOrder()) != null; ) {
-      outgrown.put(next.definition, store.size.keptBytes());
+      if (isBuilding || !room.isInLargeBlock()) {
+        outgrown.put(next.definition, store.size.keptBytes());
+      }
       drop(next);
       freeAll();
     }
