@@ -28,4 +28,20 @@ class OldLevelTest {
     cluster.nodes.forEach(node -> node.level = FeatureLevel.OLDEST_SERVED);
     cluster.settleAndCheck();
   }
+
+  @Test
+  void aReplicaOfAQuietClusterAsksForARevisionOnlyWhileItMayLackALevel() {
+    cluster.commitGapMillis = 0;
+    cluster.add(4);
+    cluster.network.run(10_000);
+    SimNode replica = cluster.nodes.getLast();
+    long quiet = replica.head.revision();
+    cluster.network.run(5_000);
+    assertThat(replica.head.revision()).isEqualTo(quiet);
+
+    replica.level = FeatureLevel.TWELVE;
+    cluster.network.run(5_000);
+    assertThat(replica.head.revision()).isEqualTo(quiet + 1);
+    assertThat(replica.level).isEqualTo(FeatureLevel.NEWEST);
+  }
 }

@@ -4,6 +4,7 @@ import static dev.abreast.replication.feed.Timing.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.abreast.graph.CommitCodec;
+import dev.abreast.graph.Envelope;
 import dev.abreast.graph.Turn;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
@@ -82,9 +83,12 @@ final class SimClients {
   }
 
   private void onApplied(byte[] body, Outcome outcome) {
-    Attempt attempt = byBody.get(key(body));
-    assertThat(attempt.applied).as("a commit is applied once").isNull();
-    attempt.applied = outcome;
+    // Only a replica that asks for the next level sends a commit in an envelope.
+    if (Envelope.levelNeeded(body) == 1) {
+      Attempt attempt = byBody.get(key(body));
+      assertThat(attempt.applied).as("a commit is applied once").isNull();
+      attempt.applied = outcome;
+    }
     revisionAtNanos.put(network.now(), ((Committed) outcome).revision());
   }
 
