@@ -228,3 +228,4 @@ Its first three failures on the mended code were its own. In a console's own tex
 | A row view's copies of rows | they fit in memory | `RowFrame.keep`, which hands over past 2 MiB |
 | [A commit's user](repeats-and-users.md), in the clients | issuer, subject and role tell users apart | the protocol cases of `tokens.json`. Each open commit refers to one name |
 | [A feed's integers](bugs/mirror-turns-integers-into-doubles.md), in JavaScript | a node writes every double with a point or an exponent | `ValueJson.writeDouble`. It keeps one copy of a `set`, while the consumer holds that `set` |
+| A hidden page's watchdog | the browser wakes a timer that is set from a message about once a second | `browser/hidden-tab.js`, in Chromium. `timers.js` keeps one channel for each timer, until its message comes |

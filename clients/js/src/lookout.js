@@ -1,5 +1,5 @@
 /** @import { Connection } from "./connection.js" */
-/** @import { Timer } from "./messages.js" */
+import { startTimer } from "./timers.js";
 
 /** A node that lags by this much says so. */
 const LATE_MS = 1500;
@@ -29,8 +29,8 @@ export class Lookout {
   #wellSince = Infinity;
   #restMs = 0;
   #restUntil = -Infinity;
-  /** @type {Timer} */
-  #timer;
+  /** @type {(() => void) | undefined} */
+  #stopTimer;
 
   /**
    * @param {() => Connection | undefined} dial opens a scout, if there is a node for it
@@ -70,7 +70,7 @@ export class Lookout {
   }
 
   #review() {
-    clearTimeout(this.#timer);
+    this.#stopTimer?.();
     if (!this.isLate) return this.recall();
     const now = performance.now();
     if (this.#scout && now - this.#wellSince >= PROOF_MS) {
@@ -86,7 +86,10 @@ export class Lookout {
       this.#scoutedAt = now;
       this.#scout = this.#dial();
     }
-    this.#timer = setTimeout(() => this.#review(), this.#scout ? TICK_MS : this.#restUntil - now);
+    this.#stopTimer = startTimer(
+      () => this.#review(),
+      this.#scout ? TICK_MS : this.#restUntil - now,
+    );
   }
 
   /** @param {number} ms */

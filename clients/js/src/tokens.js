@@ -1,4 +1,4 @@
-/** @import { Timer } from "./messages.js" */
+import { startTimer } from "./timers.js";
 
 const LEAST_WAIT_MS = 1000;
 const FETCH_TIMEOUT_MS = 10_000;
@@ -17,8 +17,8 @@ export class Tokens {
   #wasRefused = false;
   #source;
   #onNewToken;
-  /** @type {Timer} */
-  #refresh;
+  /** @type {(() => void) | undefined} */
+  #stopRefresh;
   #closed = false;
   #requests = 0;
   /** The latest request that gave a token. A slow answer to an earlier one may be another user's. */
@@ -50,7 +50,7 @@ export class Tokens {
 
   close() {
     this.#closed = true;
-    clearTimeout(this.#refresh);
+    this.#stopRefresh?.();
   }
 
   async #fetch() {
@@ -85,9 +85,9 @@ export class Tokens {
 
   /** @param {number} delayMs */
   #fetchIn(delayMs) {
-    clearTimeout(this.#refresh);
+    this.#stopRefresh?.();
     if (this.#closed) return;
-    this.#refresh = setTimeout(() => this.#fetch(), Math.min(delayMs, LONGEST_TIMER_MS));
+    this.#stopRefresh = startTimer(() => this.#fetch(), Math.min(delayMs, LONGEST_TIMER_MS));
   }
 }
 
