@@ -8,7 +8,8 @@ const SPACE = new RegExp(`(${QUOTED.source})|\\s+`, "g");
 
 const COMPARISON =
   /sortsAfter\(\s*(?:\[([^\]$]*)\]\s*,\s*\$(?:after|until)|\$(?:after|until)\s*,\s*\[([^\]$]*)\])\s*\)/gi;
-const COLUMNS = /\bRETURN\s+(?:DISTINCT\s+)?(.*?)\s+ORDER\s+BY\b/is;
+const COLUMNS = /\bRETURN\s+(?:DISTINCT\s+)?(.*?)\s+ORDER\s+BY\b(.*?)(?:\sLIMIT\s|$)/is;
+const SORT_ITEM = /^\s*(.*?)(?:\s+(?:ASC|(DESC))(?:ENDING)?)?\s*$/is;
 
 /** After these, a name can stand for another value. */
 const RENAMING = /\b(?:UNION|UNWIND|CALL|RETURN)\b|\bAS\b/i;
@@ -33,7 +34,7 @@ function usesOfEnds(text) {
 
 /**
  * Whether a query's text shows that `sortsAfter` compares each end with just the columns that `by`
- * names. It is false for whatever it can't read.
+ * names, and that it sorts by just those, in that direction. It is false for whatever it can't read.
  * @param {string} query
  * @param {readonly string[]} by
  */
@@ -51,7 +52,11 @@ export function comparesOwnKey(query, by) {
     }),
   );
   const key = by.map((name) => columns.get(name));
+  const order = (returned[2] ?? "").split(",").map((item) => SORT_ITEM.exec(item) ?? []);
+  if (order.length !== by.length) return false;
+  if (!order.every(([, value], i) => value === by[i] || value === key[i])) return false;
   return comparisons.every(([, rising, falling]) => {
+    if (order.some(([, , descending]) => Boolean(descending) !== Boolean(falling))) return false;
     const values = (rising ?? falling ?? "").split(",").map((value) => value.trim());
     return values.length === key.length && values.every((v, i) => v === key[i] && !v.includes("'"));
   });

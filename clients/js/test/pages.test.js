@@ -293,6 +293,23 @@ test.for([
   expect(comparesOwnKey(text, ["name", "id"])).toBe(isShown);
 });
 
+test.for([
+  ["rising", "p.name ASC, id", true],
+  ["falling", "name DESC, id DESCENDING", true],
+  ["falling", "name DESC, id", false],
+  ["rising", "name, id DESC", false],
+  ["rising", "name, p.age, id", false],
+  ["rising", "id, name", false],
+])("the text shows that a %s key follows ORDER BY %s: %s", ([direction, order, isShown]) => {
+  const [after, until] = ["$after", "$until"].map((end) =>
+    direction === "rising" ? `[p.name, p.id], ${end}` : `${end}, [p.name, p.id]`,
+  );
+  const text = `MATCH (p) WHERE sortsAfter(${after}) AND NOT sortsAfter(${until})
+    RETURN p.id AS id, p.name AS name ORDER BY ${order} LIMIT $limit`;
+
+  expect(comparesOwnKey(text, ["name", "id"])).toBe(isShown);
+});
+
 test("a list with a key for each end gives an error if a node refuses it uncut", async () => {
   const ids = Array.from({ length: 12 }, (_, i) => i + 1);
   const ends = [];
