@@ -124,6 +124,7 @@ export class Pages {
     if (turns > MOST_TURNS) refuseComparison();
     const [wanted] = this.#layouts;
     if (!wanted) return {};
+    if (this.#shared.users.isSignedOut && !this.#result.state) return { error };
     const keysOf = (/** @type {PageLayout} */ layout) => [...layout.want.values()];
     // A named query that costs too much is not refused, but has that error in place of its rows.
     const costlyCheckOf = (/** @type {PageLayout} */ layout) =>

@@ -4,6 +4,7 @@
 /** @import { Edit, ExactEach, ParamsAnd, ParamsOf, Query, QueryEdit, RowOf } from "./names.js" */
 /** @import { Snapshot, Want } from "./shared-group.js" */
 /** @import { Committed, ConnectionState, GroupState, Member, MemberResult, Members, PageOptions, StateOf } from "./types.js" */
+/** @import { User } from "./users.js" */
 import {
   createContext,
   createElement,
@@ -19,7 +20,7 @@ import {
 } from "react";
 import { AbreastError, refuseOthers } from "./error.js";
 import { copy } from "./json.js";
-import { memberOfKey } from "./optimistic.js";
+import { keyOfMember, memberOfKey } from "./optimistic.js";
 import { Pages } from "./pages.js";
 import { records } from "./records.js";
 import { SharedGroup } from "./shared-group.js";
@@ -197,7 +198,7 @@ export function usePages(query, params, options) {
       setRefusal(bad);
     }
   }, [pages, asked, fault]);
-  const shownKey = useMemo(() => JSON.stringify(member), [member]);
+  const shownKey = useMemo(() => keyOfMember(member), [member]);
   const rows = useEditedRows(shared, state?.rows, shownKey, state?.revision);
   return {
     rows: /** @type {readonly RowOf<Q, Row>[] | undefined} */ (rows),
@@ -206,7 +207,7 @@ export function usePages(query, params, options) {
     revision: state?.revision,
     live: member === asked?.member && (state?.live ?? false),
     error: refusal ?? error ?? noRoom,
-    optimistic: useOwnEdit(shared, JSON.stringify(asked?.member)),
+    optimistic: useOwnEdit(shared, keyOfMember(asked?.member)),
   };
 }
 
@@ -251,7 +252,7 @@ function useMembers(shared, members, needsRevision, { paused = false, ...others 
   const snapshot = useSnapshot(shared, isNews);
   /** What it last showed. A pause takes its members out of the group, so then this is all there is. */
   const last = useRef(
-    /** @type {{ from: SharedGroup, state?: GroupState, shown?: Want, isKept: boolean }} */ ({}),
+    /** @type {{ from: SharedGroup, user: User, state?: GroupState, shown?: Want, isKept: boolean }} */ ({}),
   );
 
   useEffect(() => {
@@ -266,14 +267,17 @@ function useMembers(shared, members, needsRevision, { paused = false, ...others 
     const refusal = [...want.values()].map((key) => snapshot.refusals.get(key)).find(Boolean);
     if (refusal) return { error: refusal };
     const { error } = snapshot;
+    // It may have been made for the next user, whose token has not come yet.
+    if (shared.users.isSignedOut && !last.current.state) return { error };
     const state = paused ? undefined : stateOf(want, snapshot);
     if (state) return { state, shown: want, error, isFresh: true };
-    const { from, isKept } = last.current;
+    const { from, user, isKept } = last.current;
     /** @type {{ state?: GroupState | undefined, shown?: Want | undefined }[]} */
     const candidates = paused
       ? []
       : earlier.current.map((shown) => ({ state: stateOf(shown, snapshot), shown }));
-    if (from === shared && (paused || isKept)) candidates.push(last.current);
+    const isOwn = from === shared && user === shared.users.current;
+    if (isOwn && (paused || isKept)) candidates.push(last.current);
     const { state: old, shown } =
       candidates.find(({ state }) => state && [...want.keys()].every((n) => n in state.members)) ??
       {};
@@ -283,8 +287,12 @@ function useMembers(shared, members, needsRevision, { paused = false, ...others 
 
   useEffect(() => {
     const isKept = paused || (last.current.isKept && !result.isFresh);
-    last.current = { from: shared, state: result.state, shown: result.shown, isKept };
-  }, [shared, result, paused]);
+    // It never goes back to what it wanted before the rows that it shows.
+    const place = result.shown ? earlier.current.indexOf(result.shown) : -1;
+    if (place >= 0) earlier.current = earlier.current.slice(0, place + 1);
+    const { state, shown } = result;
+    last.current = { from: shared, user: snapshot.user, state, shown, isKept };
+  }, [shared, snapshot.user, result, paused]);
   return { state: result.state, error: result.error, want, shown: result.shown };
 }
 
@@ -322,6 +330,7 @@ function useFreshPaint(isFresh) {
  * @param {Snapshot} after
  */
 function differ(want, before, after) {
+  if (before.user !== after.user) return true;
   if (before.error !== after.error || before.state?.live !== after.state?.live) return true;
   return [...want.values()].some(
     (key) =>
@@ -340,7 +349,7 @@ function useWant(members) {
   return useMemo(() => {
     if (!value) return { fault };
     const entries = Object.entries(value.members);
-    return { want: new Map(entries.map(([name, member]) => [name, JSON.stringify(member)])) };
+    return { want: new Map(entries.map(([name, member]) => [name, keyOfMember(member)])) };
   }, [value, fault]);
 }
 

@@ -1,9 +1,11 @@
 /** @import { Client, Group } from "./client.js" */
 /** @import { Timer } from "./messages.js" */
 /** @import { GroupState, Member, MemberResult } from "./types.js" */
+/** @import { User } from "./users.js" */
 import { AbreastError, isTransient } from "./error.js";
 import { OptimisticEdits } from "./optimistic.js";
 import { CLOSED } from "./session.js";
+import { USERS, Users } from "./users.js";
 import { WATCHES } from "./watch.js";
 
 const RETRY_MS = 1000;
@@ -24,13 +26,14 @@ const FULL = new AbreastError({
 /**
  * Everything that components render from. Results and refusals are by key.
  * @typedef {object} Snapshot
+ * @property {User} user whose rows and refusals these are
  * @property {GroupState} [state]
  * @property {ReadonlyMap<string, MemberResult>} results
  * @property {ReadonlyMap<string, AbreastError>} refusals
  * @property {AbreastError} [error] why the client can watch nothing
  */
 
-/** @type {Snapshot} */
+/** @type {Omit<Snapshot, "user">} */
 const EMPTY = { results: new Map(), refusals: new Map() };
 
 /**
@@ -45,7 +48,8 @@ export class SharedGroup {
    * @type {AbreastError | undefined}
    */
   noRoom;
-  #snapshot = EMPTY;
+  /** @type {Snapshot} */
+  #snapshot;
   /** @type {Set<(before: Snapshot, after: Snapshot) => void>} */
   #listeners = new Set();
   /** @type {Set<Want>} */
@@ -91,6 +95,8 @@ export class SharedGroup {
   /** @param {Client} client */
   constructor(client) {
     this.client = client;
+    this.users = USERS.get(client) ?? new Users();
+    this.#snapshot = { ...EMPTY, user: this.users.current };
     this.edits = new OptimisticEdits(this);
   }
 
@@ -98,8 +104,24 @@ export class SharedGroup {
 
   /** @param {(before: Snapshot, after: Snapshot) => void} listener */
   subscribe = (listener) => {
+    this.#followUser();
     this.#listeners.add(listener);
-    return () => void this.#listeners.delete(listener);
+    this.users.listeners.add(this.#followUser);
+    return () => {
+      this.#listeners.delete(listener);
+      if (this.#listeners.size === 0) this.users.listeners.delete(this.#followUser);
+    };
+  };
+
+  /** Another user starts with a new group, and with no rows, refusals or edits. */
+  #followUser = () => {
+    const user = this.users.current;
+    if (user === this.#snapshot.user) return;
+    this.#forgetGroup();
+    this.#awaited = [];
+    this.noRoom = undefined;
+    this.#publish({ ...EMPTY, user, error: this.#snapshot.error });
+    this.#schedule();
   };
 
   /**
@@ -151,7 +173,7 @@ export class SharedGroup {
     this.#stopListening?.();
     this.#stopListening = this.noRoom = undefined;
     this.#awaited = [];
-    this.#publish(EMPTY);
+    this.#publish({ ...EMPTY, user: this.#snapshot.user });
   }
 
   #forgetGroup() {
@@ -206,7 +228,8 @@ export class SharedGroup {
     if (this.#group && added.length === 0 && drop.length === this.#names.size) {
       // A group needs a member.
       this.#forgetGroup();
-      this.#publish({ results: new Map(), refusals: this.#snapshot.refusals });
+      const { user, refusals } = this.#snapshot;
+      this.#publish({ user, results: new Map(), refusals });
       this.#schedule();
       return;
     }
@@ -402,6 +425,7 @@ export class SharedGroup {
   #publish(snapshot) {
     const before = this.#snapshot;
     this.#snapshot = snapshot;
+    this.edits.dropFinished();
     for (const listener of [...this.#listeners]) listener(before, snapshot);
   }
 }

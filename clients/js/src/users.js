@@ -1,16 +1,33 @@
 /** @typedef {{ name: string | undefined }} User */
 
-/** Keeps track of whom a client acts for, so that a commit is sent only as the user who made it. */
+/**
+ * The users of each client, for the library's own use.
+ * @type {WeakMap<object, Users>}
+ */
+export const USERS = new WeakMap();
+
+/** Keeps track of whom a client acts for, so that no user gets another's commits or rows. */
 export class Users {
   /**
    * The latest, even if its token has expired. The first gets its name once that is known.
    * @type {User}
    */
   current = { name: undefined };
+  /** Whether a node has refused the token and none has greeted since, so anyone may come next. */
+  isSignedOut = false;
+  /**
+   * They hear of a new user once its token has been sent.
+   * @type {Set<() => void>}
+   */
+  listeners = new Set();
 
   /** @param {string | undefined} name that of a token's holder, or a greeting's scope of writers */
   note(name) {
     this.current.name ??= name;
-    if (name !== undefined && name !== this.current.name) this.current = { name };
+    if (name === undefined || name === this.current.name) return;
+    this.current = { name };
+    queueMicrotask(() => {
+      for (const listener of [...this.listeners]) listener();
+    });
   }
 }

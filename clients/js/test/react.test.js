@@ -573,3 +573,101 @@ test("panels keep their old rows while the provider looks for a faulty query", a
 
   expect(shown()).toEqual([`3@${revision}`, `4@${revision}`, "bad_query"]);
 });
+
+test("a panel that resumes doesn't go back to an earlier parameter that another one watches", async () => {
+  const tree = (x, paused) => provided(h(Panel, { x: 1 }), h(Panel, { x, paused }));
+  for (const step of [tree(1), tree(2), tree(2, true)]) {
+    await show(step);
+    await serve();
+  }
+  await show(tree(2));
+  expect(shown()[1]).toMatch(/^2@\d+ stale$/);
+});
+
+test.for([
+  ["is refused", (commit) => commit],
+  ["has its error caught", (commit) => commit.catch(() => {})],
+  ["gives its error as a result", (commit) => commit.catch((error) => error)],
+])("an edit that works in place ends when its commit %s", async ([, wrap]) => {
+  await show(provided(h(Panel, { x: 1 })));
+  await serve();
+  let refuse;
+  const commit = wrap(new Promise((_, reject) => (refuse = reject)));
+  function edit(rows) {
+    if (rows.length === 1) rows.push({ x: 9 });
+    return rows;
+  }
+  await act(async () => void optimistic(commit, edit));
+  expect(shown()).toEqual(["1,9@2"]);
+  await act(async () => refuse(new Error("refused")));
+  expect(shown()).toEqual(["1@2"]);
+});
+
+const Written = ({ member }) => `${useGroup({ m: member }).state?.members.m.rows}`;
+
+test("queries are equal in whatever order their parameters are written", async () => {
+  const members = [
+    { query: "Q", params: { x: 1, y: 2 } },
+    { params: { y: 2, x: 1 }, query: "Q" },
+  ];
+  await show(provided(...members.map((member) => h(Written, { member }))));
+  await serve();
+  expect(shown()).toEqual(["1", "1"]);
+  expect(Object.keys(group.members)).toHaveLength(1);
+});
+
+/** Connects as Ann, and returns a function that answers the client's next request for a token. */
+async function signInAnn() {
+  let give;
+  client.close();
+  socket = new FakeSocket("ws://a:1/v1/ws");
+  vi.spyOn(socket, "send");
+  const token = () => new Promise((resolve) => (give = resolve));
+  client = connect("a:1", { token, openSocket: () => socket });
+  async function signIn(sub) {
+    const claims = { sub, exp: Date.now() / 1000 + 2 };
+    await act(async () => give(`a.${btoa(JSON.stringify(claims))}.c`));
+  }
+  await signIn("ann");
+  socket.open();
+  socket.receive({ op: "hello", protocol: 1, cluster: "c", revision });
+  return signIn;
+}
+
+test("the next user gets none of the former one's rows, refusals or edits", async () => {
+  const signIn = await signInAnn();
+  const tree = (paused) =>
+    provided(h(Panel, { x: 2, paused }), h(Panel, { x: 3, query: "BAD" }), h(Panel, { x: 1 }));
+  for (const paused of [false, true]) {
+    await show(tree(paused));
+    await serve();
+  }
+  await act(async () => void optimistic(new Promise(() => {}), (rows) => [...rows, { x: 9 }]));
+  expect(shown().join(" ")).toMatch(/^2@\d+ stale bad_query 1,9@\d+$/);
+
+  await act(() => vi.advanceTimersByTimeAsync(1000));
+  await signIn("bob");
+  expect(shown()).toEqual(["loading", "loading", "loading"]);
+  expect((await serve()).slice(0, 3)).toEqual(["auth", "unsubscribe", "subscribe"]);
+  expect(shown()).toEqual(["loading", "bad_query", `1@${revision}`]);
+});
+
+test("a new token for the same user leaves the rows alone", async () => {
+  const signIn = await signInAnn();
+  await show(provided(h(Panel, { x: 1 })));
+  await serve();
+  await act(() => vi.advanceTimersByTimeAsync(1000));
+  await signIn("ann");
+  expect(await serve()).toEqual(["auth"]);
+  expect(shown()).toEqual(["1@2"]);
+});
+
+test("once a token has expired, only the components that showed its rows have them", async () => {
+  await signInAnn();
+  const tree = (key) => provided(h(Panel, { x: 1 }), h(Panel, { key, x: 1 }));
+  await show(tree("ann"));
+  await serve();
+  await receive({ op: "error", code: "unauthorized", message: "the token has expired" });
+  await show(tree("bob"));
+  expect(shown()).toEqual(["1@2 stale", "loading"]);
+});
