@@ -1,15 +1,17 @@
-// Usage: node hidden-tab.js NODE_URL PAGE_PORT PROFILE_FOLDER   Succeeds if a page's state turns stale
+// Usage: node hidden-tab.js NODE_URL PAGE_PORT   Succeeds if a page's state turns stale
 // when its node falls silent, while Chromium wakes that page's chained timers only once a minute.
 // The node must allow the page's origin. Test drivers turn the throttling off, so this uses none.
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFile } from "node:fs/promises";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { createServer } from "node:http";
 import { connect, createServer as createRelay } from "node:net";
+import { tmpdir } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 
-const [node, port, profile] = process.argv.slice(2);
+const [node, port] = process.argv.slice(2);
+const profile = await mkdtemp(`${tmpdir()}/tab-`);
 
 /** A chain of timers with no tick for this long is throttled. */
 const THROTTLED_MS = 5000;
@@ -26,7 +28,7 @@ await once(relay, "listening");
 const PAGE = `<!doctype html><script type="module">
   import { connect } from "/src/index.js";
   let live, ticks = 0, tickedAt = 0;
-  const tell = () => fetch("/tell?" + JSON.stringify([live, ticks, performance.now() - tickedAt]));
+  const tell = () => fetch("/tell?" + JSON.stringify([live, ticks, tickedAt, performance.now()]));
   const tick = () => { ticks++; tickedAt = performance.now(); setTimeout(tick, 100); };
   tick();
   const openSocket = (url) => Object.assign(new WebSocket(url), { onmessage: tell });
@@ -34,12 +36,12 @@ const PAGE = `<!doctype html><script type="module">
     .watch({ one: { query: "RETURN 1" } }, (state) => { live = state.live; tell(); });
 </script>`;
 
-let told = {};
+let told = { at: 0 };
 createServer(async (request, answer) => {
   const [path, query] = request.url.split("?");
   if (path === "/tell") {
-    const [live, ticks, idleMs] = JSON.parse(decodeURIComponent(query));
-    told = { live, ticks, idleMs };
+    const [live, ticks, tickedAt, at] = JSON.parse(decodeURIComponent(query));
+    if (at >= told.at) told = { live, ticks, idleMs: at - tickedAt, at };
     answer.end();
   } else if (/^\/src\/[\w-]+\.js$/.test(path)) {
     const source = await readFile(new URL(`..${path}`, import.meta.url));
@@ -64,7 +66,10 @@ const options = [
   "--remote-debugging-port=0",
   `--user-data-dir=${profile}`,
 ];
-const browser = spawn("chromium", [...options, `http://127.0.0.1:${port}`], { stdio: "ignore" });
+const browser = spawn("chromium", [...options, `http://127.0.0.1:${port}`], {
+  stdio: "ignore",
+  env: { ...process.env, TMPDIR: profile },
+});
 const exited = once(browser, "exit");
 
 async function until(what, isSo) {
@@ -89,5 +94,6 @@ try {
 } finally {
   browser.kill();
   await exited;
+  await rm(profile, { recursive: true, force: true, maxRetries: 20 });
 }
 process.exit();
