@@ -23,12 +23,26 @@ function snapshot(n) {
 const keptIn = (n) => fs.readdirSync(n.data).filter((name) => /^(set-aside|before)-/.test(name));
 
 /** Mounts a file system of this size, which needs root. */
-function smallDisk(mib, name = "small") {
+function smallDisk(mib, name = "small", ...options) {
   const disk = `${dir()}/${name}`;
   fs.mkdirSync(disk);
-  cp.execFileSync("mount", ["-t", "tmpfs", "-o", `size=${mib}m`, "tmpfs", disk]);
+  cp.execFileSync("mount", [
+    "-t",
+    "tmpfs",
+    "-o",
+    [`size=${mib}m`, ...options].join(),
+    "tmpfs",
+    disk,
+  ]);
   cleanups.push(() => cp.execFileSync("umount", ["-l", disk]));
   return disk;
+}
+
+/** Leaves so many MiB of a disk free, and gives the function that frees the rest. */
+function fillDisk(disk, freeMib) {
+  const { bavail, bsize } = fs.statfsSync(disk);
+  cp.execFileSync("fallocate", ["-l", `${bavail * bsize - (freeMib << 20)}`, `${disk}/filler`]);
+  return () => fs.rmSync(`${disk}/filler`);
 }
 
 /** Compiles a library, and returns the variables that preload it. DIR is the script's folder. */
@@ -39,4 +53,4 @@ function shim(source) {
   return { LD_PRELOAD: file };
 }
 
-module.exports = { snapshot, restoreSnapshot, keptIn, smallDisk, shim };
+module.exports = { snapshot, restoreSnapshot, keptIn, smallDisk, fillDisk, shim };

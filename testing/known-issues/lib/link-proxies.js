@@ -2,13 +2,14 @@
 const net = require("node:net");
 const { parentPort, workerData } = require("node:worker_threads");
 
+const RAFT_PORT = 1;
 const FEED_PORT = 2;
 const { port, proxyPort, hostOf } = workerData;
 const count = hostOf.length;
 const rule = new Map();
 const pipes = new Set();
 const flow = (p) => {
-  const given = rule.get(p.key) ?? {};
+  const given = rule.get(p.raftKey) ?? rule.get(p.key) ?? {};
   const r = given.onlyFeed && !p.isFeed ? {} : given;
   if (r.hold || p.timer) return;
   while (p.q.length) {
@@ -22,6 +23,11 @@ const flow = (p) => {
         Math.min(wait, 200),
       );
       return;
+    }
+    const [first] = p.q;
+    if (first.b?.length > r.pieceBytes) {
+      const pieces = [first.b.subarray(0, r.pieceBytes), first.b.subarray(r.pieceBytes)];
+      p.q.splice(0, 1, ...pieces.map((b) => ({ ...first, b })));
     }
     const { b } = p.q.shift();
     if (!b) return void p.to.end();
@@ -46,7 +52,8 @@ for (let a = 0; a < count; a++)
             [x, y, `${a}>${b}`],
             [y, x, `${b}>${a}`],
           ]) {
-            const p = { from, to, key, isFeed: o === FEED_PORT, q: [], bytes: 0, free: 0 };
+            const raftKey = o === RAFT_PORT ? `${a} dials ${b}` : undefined;
+            const p = { from, to, key, raftKey, isFeed: o === FEED_PORT, q: [], bytes: 0, free: 0 };
             pipes.add(p);
             both.push(p);
             from.setNoDelay(true);

@@ -10,7 +10,8 @@ const PROXY_PORT = 7400;
 
 /**
  * Makes up to six nodes, and starts none. Node i is known as n<i>.test, at a proxy's port. Each node has a hosts file that sends it
- * to a loopback address that no other node or script has, so a proxy knows who dials. "0>1" names what node 0 sends to node 1.
+ * to a loopback address that no other node or script has, so a proxy knows who dials. "0>1" names what node 0 sends to node 1,
+ * and "0 dials 1" both directions of the Raft connections that node 0 makes to node 1.
  */
 async function network(count, { java = jvm("768m", 2), args = ["--graph-mib", "256"] } = {}) {
   const hostOf = list(count, (i) => `127.${PORT >> 8}.${PORT & 255}.${101 + i}`);
@@ -32,7 +33,7 @@ async function network(count, { java = jvm("768m", 2), args = ["--graph-mib", "2
     /** Both directions of all links of these nodes. */
     linksOf: (...some) =>
       some.flatMap((n) => peersOf(n).flatMap((peer) => [`${peer.i}>${n.i}`, `${n.i}>${peer.i}`])),
-    /** A rule has `hold`, or a `rate` in bytes a second. With `onlyFeed`, Raft's connections are spared. No rule frees the links. */
+    /** A rule has `hold`, or a `rate` in bytes a second, which `pieceBytes` makes smoother. With `onlyFeed`, Raft's connections are spared. No rule frees the links. */
     set: (keys, rule) => proxies.postMessage({ keys, rule }),
     reset: (keys) => proxies.postMessage({ reset: keys }),
     heal: () => proxies.postMessage({ heal: true }),

@@ -4,10 +4,9 @@ const { PORT } = require("./harness");
 
 /**
  * Passes connections on to the port `to`, or refuses them while there is none. `mute` drops what the server sends, and `cut` ends all connections.
- * `onAnswer` is told of each connection's first answer. What a client sends waits for `beforeSending`.
+ * `onAnswer` is told of each connection's first answer. What a client sends waits for `beforeSending`, and what follows an answer for `afterAnswering`.
  */
-function proxy(to, hooks) {
-  const port = PORT + 40;
+function proxy(to, hooks, port = PORT + 40) {
   const sockets = new Set();
   const front = {
     port,
@@ -39,7 +38,12 @@ function proxy(to, hooks) {
       await front.beforeSending?.(bytes);
       server.write(bytes, () => client.resume());
     });
-    server.on("data", (bytes) => front.mute || client.write(bytes));
+    server.on("data", (bytes) => {
+      if (!front.mute) client.write(bytes);
+      if (!front.afterAnswering) return;
+      server.pause();
+      front.afterAnswering(bytes).then(() => server.resume());
+    });
     server.once("data", () => front.onAnswer?.());
   }
   net.createServer(pass).listen(port, "127.0.0.1");
