@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.abreast</groupId>
     <artifactId>abreast</artifactId>
-    <version>0.11.1</version>
+    <version>0.12.0</version>
   </parent>
   <artifactId>abreast-bench</artifactId>
   <description>Workload writers and the load generator.</description>

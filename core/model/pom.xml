@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.abreast</groupId>
     <artifactId>abreast</artifactId>
-    <version>0.11.1</version>
+    <version>0.12.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>abreast-model</artifactId>
