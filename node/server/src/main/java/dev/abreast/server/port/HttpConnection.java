@@ -273,7 +273,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (bytes >= Backend.LARGE_ANSWER_BYTES) {
       MessageMemory.Share share = backend.traffic().answers.tryTake(context.channel(), bytes);
       if (share == null) {
-        send(context, Reply.of(Backend.TOO_MUCH_UNSENT), origin, keepAlive);
+        send(context, Reply.of(reply.ifNoRoom()), origin, keepAlive);
       } else {
         ChannelFuture sent = context.writeAndFlush(reply.response());
         afterReply(context, sent.addListener(_ -> share.release()), keepAlive);

@@ -1,5 +1,6 @@
 package dev.abreast.server.port;
 
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.MemoryCharge;
 import dev.abreast.protocol.Protocol;
@@ -20,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class Reply {
   private static final String JSON = "application/json";
 
+  /** It isn't {@code overloaded}, which says that nothing was applied. */
+  private static final Failure ROWS_UNSENT =
+      new Failure(
+          ErrorCode.UNKNOWN_OUTCOME,
+          "the commit has applied, but this node has no room to send its rows; send it again only with the same writer and seq");
+
   /** A body that is too long to hold. It gets a thread of its own, and may block. */
   public interface Body {
     /** An {@code AbreastException} before the first byte is sent as an error. */
@@ -31,6 +38,7 @@ public final class Reply {
 
   private final FullHttpResponse response;
   private @Nullable Download longBody;
+  private Failure ifNoRoom = Backend.TOO_MUCH_UNSENT;
 
   public Reply(int status, String contentType, byte[] body) {
     response =
@@ -55,9 +63,19 @@ public final class Reply {
   }
 
   public static Reply of(Response response, MemoryCharge charge) {
-    return response instanceof Response.Refused refused
-        ? error(Protocol.httpStatus(refused.failure().code()), refused)
-        : json(ResponseJson.encodeBody(response, charge));
+    if (response instanceof Response.Refused refused) {
+      return error(Protocol.httpStatus(refused.failure().code()), refused);
+    }
+    Reply reply = json(ResponseJson.encodeBody(response, charge));
+    if (response instanceof Response.Committed) {
+      reply.ifNoRoom = ROWS_UNSENT;
+    }
+    return reply;
+  }
+
+  /** What is sent in its place if the node has no room for so long an answer. */
+  Failure ifNoRoom() {
+    return ifNoRoom;
   }
 
   static Reply of(Failure failure) {
