@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.threeten.bp.zone.ZoneRulesProvider;
 
 /** Constraints that require a condition. */
 final class ConditionsTest {
@@ -39,7 +40,6 @@ final class ConditionsTest {
   @Test
   void aConditionMeansWhatItDoesInAQueryThatDoesNotFailAndSurvivesItsTextAndItsBytes() {
     int[] outcomes = new int[2];
-    int uncomputed = 0;
     for (long seed : Seeds.of(1500).toArray()) {
       var random = new SplittableRandom(seed);
       String condition = RandomConditions.next(random);
@@ -60,10 +60,6 @@ final class ConditionsTest {
           Outcome outcome =
               graph.apply(
                   0, Commit.of(new Change.Put(new VertexId("A", 1L), Update.setting(properties))));
-          if (outcome instanceof Failure failure && failure.message().contains(", since ")) {
-            uncomputed += holds ? 1 : 0;
-            continue;
-          }
           assertThat(outcome instanceof Committed)
               .as("seed %d: %s for %.300s", seed, condition, properties)
               .isEqualTo(holds);
@@ -75,7 +71,13 @@ final class ConditionsTest {
     }
     assertThat(Arrays.stream(outcomes).min().orElseThrow())
         .isGreaterThan(Seeds.of(1500).toArray().length);
-    assertThat(uncomputed).isLessThanOrEqualTo(outcomes[1] / 10);
+  }
+
+  @Test
+  void theRulesOfTimeZonesAreThoseThatLogsReplayBy() {
+    assertThat(ZoneRulesProvider.getVersions("Europe/Berlin").lastKey())
+        .as("conditions of level 13 must keep these rules, so new ones need a new level")
+        .isEqualTo("2026egtz");
   }
 
   @ParameterizedTest

@@ -95,7 +95,7 @@ public final class Restore {
     loader.awaitAll();
     requireAll("vertices", countSentVertices(), countVertices());
     requireAll("edges", graph.stats().edges(), countEdges());
-    definitions.storeConstraints();
+    definitions.storeConstraints(export.omissions());
     definitions.storeNames(export.omissions());
     long revision = loader.finish();
     HalfLoads others = HalfLoads.read(client).report(report);

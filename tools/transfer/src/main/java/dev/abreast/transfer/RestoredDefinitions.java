@@ -7,6 +7,7 @@ import dev.abreast.graph.OutcomeCodec;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Constraint;
 import dev.abreast.model.Definition;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
@@ -87,14 +88,24 @@ final class RestoredDefinitions {
     return missingPolicies.isEmpty() ? null : define(DefinitionJson.encode(missingPolicies));
   }
 
-  /** Tries every constraint, and then throws if any was refused. */
-  void storeConstraints() {
+  /**
+   * Tries every constraint, and then throws if any was refused. A condition that the data break is
+   * left out instead, since an earlier release may have stored its offenders.
+   */
+  void storeConstraints(Omissions omissions) {
     List<Failure> refusals = new ArrayList<>();
     saved
         .constraints()
         .forEach((name, constraint) -> {
-          Failure refusal = create(new ConstraintStatement(name, constraint, true).text(), name);
-          if (refusal != null) {
+          String statement = new ConstraintStatement(name, constraint, true).text();
+          Failure refusal = create(statement, name);
+          if (refusal != null
+              && refusal.code() == ErrorCode.BAD_VALUE
+              && constraint.demand() instanceof Constraint.Check) {
+            omissions.add(
+                "constraint " + TextFile.shown(name),
+                refusal.message() + ". Mend those, and then run: " + statement);
+          } else if (refusal != null) {
             refusals.add(refusal);
           }
         });

@@ -1,26 +1,31 @@
 package dev.abreast.graph.constraint;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.abreast.cypher.time.Durations;
+import dev.abreast.cypher.time.Temporals;
 import dev.abreast.graph.layout.LongValue;
 import dev.abreast.graph.layout.Values;
 import dev.abreast.model.Condition.Operator;
 import dev.abreast.model.DateTime;
 import dev.abreast.model.IsoDuration;
 import java.time.DateTimeException;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetTime;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the operators give, from feature level 13, where {@link ConditionOperators} have no result.
- * That is what a query gives, or else {@link Undefined}. Logs replay by these rules too.
+ * That is what a query gives, or else {@link Undefined}. Logs replay by these rules too, and so by
+ * the sums of {@link Durations} and the rules of time zones, which need a new level to change.
  */
 final class OtherOperands {
-  private static final int MOST_JOINED_CHARS = 65_536;
-  private static final long DAY_SECONDS = 86_400;
+  /** In characters or elements. */
+  private static final int MOST_JOINED = 65_536;
 
   private OtherOperands() {}
 
@@ -39,8 +44,12 @@ final class OtherOperands {
       case SIZE -> Undefined.NO_SIZE;
       default -> {
         try {
-          yield arithmetic(operator, LongValue.wholeOf(a), LongValue.wholeOf(b));
-        } catch (ArithmeticException | DateTimeException _) {
+          yield arithmetic(
+              operator, requireNonNull(LongValue.wholeOf(a)), requireNonNull(LongValue.wholeOf(b)));
+        } catch (ArithmeticException
+            | IllegalArgumentException
+            | DateTimeException
+            | org.threeten.bp.DateTimeException _) {
           yield Undefined.OUT_OF_RANGE;
         }
       }
@@ -65,65 +74,47 @@ final class OtherOperands {
     return ConditionOperators.apply(operator, (long) x.size(), (long) y.size());
   }
 
-  private static Object arithmetic(Operator operator, @Nullable Object a, @Nullable Object b) {
+  private static Object arithmetic(Operator operator, Object a, Object b) {
     if (a instanceof Long && b instanceof Long) {
       return Undefined.OUT_OF_RANGE;
-    } else if (operator == Operator.ADD && a instanceof String x && b instanceof String y) {
-      return x.length() + y.length() <= MOST_JOINED_CHARS ? x + y : Undefined.OUT_OF_RANGE;
+    } else if (operator == Operator.ADD && (a instanceof List || b instanceof List)) {
+      List<Object> joined = new ArrayList<>(a instanceof List<?> x ? x : List.of(a));
+      joined.addAll(b instanceof List<?> y ? y : List.of(b));
+      return joined.size() <= MOST_JOINED ? joined : Undefined.OUT_OF_RANGE;
+    } else if (operator == Operator.ADD && (a instanceof String || b instanceof String)) {
+      String joined = a.toString() + b;
+      return joined.length() <= MOST_JOINED ? joined : Undefined.OUT_OF_RANGE;
     } else if (b instanceof IsoDuration length) {
       return switch (operator) {
         case ADD -> plus(a, length);
-        case SUBTRACT -> plus(a, negated(length));
-        case NEGATE -> negated(length);
+        case SUBTRACT -> plus(a, Durations.negated(length));
+        case NEGATE -> Durations.negated(length);
+        case MULTIPLY -> scaled(length, a, 1L);
+        default -> Undefined.NO_NUMBER;
+      };
+    } else if (a instanceof IsoDuration length) {
+      return switch (operator) {
+        case ADD -> plus(b, length);
+        case MULTIPLY -> scaled(length, b, 1L);
+        case DIVIDE -> scaled(length, 1L, b);
         default -> Undefined.NO_NUMBER;
       };
     }
-    return operator == Operator.ADD && a instanceof IsoDuration length
-        ? plus(b, length)
+    return Undefined.NO_NUMBER;
+  }
+
+  private static Object scaled(IsoDuration length, Object factor, Object divisor) {
+    return factor instanceof Number x && divisor instanceof Number y
+        ? Durations.scaled(length, x, y)
         : Undefined.NO_NUMBER;
   }
 
-  /** The rules of named zones differ between releases, so no outcome may rest on them. */
-  private static Object plus(@Nullable Object value, IsoDuration length) {
+  private static Object plus(Object value, IsoDuration length) {
     return switch (value) {
-      case DateTime time ->
-          time.zone() != null
-              ? Undefined.NAMED_ZONE
-              : new DateTime(plusLocal(time.local(), length), time.offset(), null);
-      case LocalDateTime time -> plusLocal(time, length);
-      case LocalDate date -> {
-        long wholeSeconds = length.seconds() + (length.seconds() < 0 && length.nanos() > 0 ? 1 : 0);
-        yield date.plusMonths(length.months())
-            .plusDays(length.days())
-            .plusDays(wholeSeconds / DAY_SECONDS);
-      }
-      case OffsetTime time -> time.plus(clockPart(length));
-      case LocalTime time -> time.plus(clockPart(length));
-      case IsoDuration other ->
-          of(
-              Math.addExact(other.months(), length.months()),
-              Math.addExact(other.days(), length.days()),
-              clockPart(other).plus(clockPart(length)));
-      case null, default -> Undefined.NO_NUMBER;
+      case DateTime time -> Durations.plus(Temporals.byRules(time), length);
+      case LocalDateTime _, LocalDate _, OffsetTime _, LocalTime _, IsoDuration _ ->
+          Durations.plus(value, length);
+      default -> Undefined.NO_NUMBER;
     };
-  }
-
-  private static LocalDateTime plusLocal(LocalDateTime time, IsoDuration length) {
-    return time.plusMonths(length.months()).plusDays(length.days()).plus(clockPart(length));
-  }
-
-  private static IsoDuration negated(IsoDuration length) {
-    return of(
-        Math.negateExact(length.months()),
-        Math.negateExact(length.days()),
-        clockPart(length).negated());
-  }
-
-  private static Duration clockPart(IsoDuration length) {
-    return Duration.ofSeconds(length.seconds(), length.nanos());
-  }
-
-  private static IsoDuration of(long months, long days, Duration rest) {
-    return new IsoDuration(months, days, rest.getSeconds(), rest.getNano());
   }
 }

@@ -9,8 +9,7 @@ enum Undefined {
   NO_LIST("IN needs a list"),
   NO_SIZE("size() needs a string or a list"),
   OUT_OF_RANGE("it divides by zero, or a result is too large"),
-  NAMED_ZONE("it cannot add to a datetime with a named zone, only to one with an offset"),
-  NO_NUMBER("arithmetic needs numbers, except that + joins strings, and + and - take durations");
+  NO_NUMBER("its arithmetic needs numbers, or other values that go together");
 
   final String cause;
 
