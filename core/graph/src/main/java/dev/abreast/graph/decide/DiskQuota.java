@@ -16,6 +16,9 @@ final class DiskQuota {
   /** The voters' reports are about as many ticks old, and lack what has been logged since. */
   private static final int TICKS_UNREPORTED = 5;
 
+  /** About what a log entry takes besides its commits. An empty commit is mostly alone in one. */
+  private static final int ENTRY_BYTES = 128;
+
   private static final Failure NO_ROOM_FOR_DATA =
       new Failure(
           ErrorCode.GRAPH_FULL,
@@ -50,7 +53,7 @@ final class DiskQuota {
             || (effect == Effect.NONE && idleBytes.get() + bytes > known.forDeletes())) {
           return NO_ROOM_FOR_DATA;
         }
-        idleBytes.addAndGet(effect == Effect.NONE ? logged.length : 0);
+        idleBytes.addAndGet(effect == Effect.NONE ? ENTRY_BYTES + logged.length : 0);
       }
       bytesUnderWay.addAndGet(logged.length);
       return null;
