@@ -200,7 +200,7 @@ final class RequestReader {
           throw in.bad("must be at most " + Protocol.MOST_EVERY_MILLIS);
         }
       }
-      case "fingerprint" -> fingerprint = in.string();
+      case "fingerprint" -> fingerprint = in.within(in.string(), Limits.NAME_BYTES);
       case "token" -> token = in.string();
       default -> throw in.unknownField(fields());
     }

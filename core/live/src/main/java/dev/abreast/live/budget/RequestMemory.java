@@ -1,6 +1,9 @@
 package dev.abreast.live.budget;
 
+import dev.abreast.model.Failure;
+import dev.abreast.model.Freshness;
 import dev.abreast.model.Member;
+import dev.abreast.protocol.Request;
 import dev.abreast.view.eval.Sizes;
 import java.util.Collection;
 import java.util.Map;
@@ -8,8 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory that the queries and parameters of open groups and reads take, which no limit on their
- * number bounds. Any thread may call it.
+ * The memory that the requests of open groups and reads take, which no limit on their number
+ * bounds. Any thread may call it.
  */
 public final class RequestMemory {
   /** Larger requests may not use the last quarter, so that they cannot shut out the others. */
@@ -27,6 +30,50 @@ public final class RequestMemory {
     this.limitBytes = limitBytes;
   }
 
+  /**
+   * All that a request holds. The patterns name every field, so a new one can't be added without
+   * being weighed.
+   */
+  public static long weigh(Request request) {
+    return switch (request) {
+      case Request.Query(
+              long _,
+              var members,
+              Freshness _,
+              long _,
+              String cluster,
+              var as,
+              Request.Page _) ->
+          weigh(members) + weighIfGiven(cluster) + weighIfGiven(as);
+      case Request.Explain(long _, var members, var as) -> weigh(members) + weighIfGiven(as);
+      case Request.Subscribe(
+              long _,
+              var members,
+              long _,
+              long _,
+              long _,
+              String fingerprint,
+              long _,
+              long _) ->
+          weigh(members) + weighIfGiven(fingerprint);
+      case Request.Modify(long _, var set, var drop, var skipped) ->
+          weigh(set) + weighValue(drop) + weigh(skipped);
+      case Request.Invalid(long _, String op, Failure failure) ->
+          weighValue(op) + weighValue(failure.message());
+      case Request.Sync _,
+          Request.Unsubscribe _,
+          Request.Changes _,
+          Request.Leave _,
+          Request.Auth _,
+          Request.Commit _ ->
+          throw new IllegalArgumentException("no group or read keeps " + request.getClass());
+    };
+  }
+
+  private static long weighIfGiven(@Nullable Object value) {
+    return value == null ? 0 : weighValue(value);
+  }
+
   /** Members with their names. */
   public static long weigh(Map<String, Member> members) {
     return weighValue(members.keySet()) + weigh(members.values());
@@ -35,7 +82,8 @@ public final class RequestMemory {
   public static long weigh(Collection<Member> members) {
     long bytes = 0;
     for (Member member : members) {
-      bytes += weighValue(member.query()) + weighValue(member.params());
+      bytes +=
+          weighValue(member.query()) + weighIfGiven(member.name()) + weighValue(member.params());
     }
     return bytes;
   }

@@ -31,6 +31,9 @@ final class Modifies {
   /** Modifies past this many unanswered ones end the group as overloaded. */
   private static final int MOST = 1024;
 
+  /** The same for a modify that finds no room, since its refusal waits its turn uncounted. */
+  private static final int MOST_WITHOUT_ROOM = 16;
+
   /** A modify that has had to queue, and is still unanswered after this long, counts as lag. */
   private static final long PATIENCE_MILLIS = 2500;
 
@@ -40,8 +43,9 @@ final class Modifies {
    * A {@link Request.Modify}, or a {@link Request.Invalid} that was meant as one.
    *
    * @param queuedMillis when it came, if another was unanswered then
+   * @param bytes the room that it has taken
    */
-  private record Asked(Request request, long queuedMillis) {}
+  private record Asked(Request request, long queuedMillis, long bytes) {}
 
   /**
    * What a modify would make of a group.
@@ -83,15 +87,17 @@ final class Modifies {
   }
 
   void add(Request request) {
-    if (waiting.size() == MOST) {
+    long bytes = RequestMemory.weigh(request);
+    boolean fits = subscription.reserve(bytes);
+    if (waiting.size() >= (fits ? MOST : MOST_WITHOUT_ROOM)) {
       subscription.fail(Refusals.overloaded("this group has too many modifies in progress"));
       return;
     }
-    boolean fits = !(request instanceof Request.Modify m) || subscription.reserve(weigh(m));
     waiting.add(
         new Asked(
             fits ? request : new Request.Invalid(request.id(), "modify", Refusals.outOfMemory()),
-            call == null && waiting.isEmpty() ? NOT_QUEUED : lane.nowMillis()));
+            call == null && waiting.isEmpty() ? NOT_QUEUED : lane.nowMillis(),
+            fits ? bytes : 0));
     startNext();
   }
 
@@ -121,8 +127,10 @@ final class Modifies {
       Asked next = waiting.remove();
       if (next.request instanceof Request.Modify modify) {
         queuedMillis = next.queuedMillis;
+        setBytes = next.bytes;
         plan(modify, at.roster());
       } else if (next.request instanceof Request.Invalid invalid) {
+        subscription.release(next.bytes);
         subscription.console.send(invalid.answer());
       }
     }
@@ -132,14 +140,7 @@ final class Modifies {
     return call == null && waiting.isEmpty();
   }
 
-  private static long weigh(Request.Modify modify) {
-    return RequestMemory.weigh(modify.set())
-        + RequestMemory.weigh(modify.skipped())
-        + RequestMemory.weighValue(modify.drop());
-  }
-
   private void plan(Request.Modify modify, Roster old) {
-    setBytes = weigh(modify);
     call = new Call(failure -> subscription.onLane(() -> refuse(failure)), () -> {});
     call.takesMemberErrors = subscription.console.takesMemberErrors;
     var binding = new Binding(subscription.console.caller(), context.graph.definitions());

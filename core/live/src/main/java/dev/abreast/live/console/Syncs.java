@@ -8,11 +8,21 @@ final class Syncs {
   /** Of more than this, the latest two are served as one. */
   private static final int MOST = 1024;
 
+  /** So many are part of what every group takes. Each further one needs room, or is so served. */
+  private static final int FEW = 8;
+
+  private static final long ENTRY_BYTES = 40;
+
   private final LongSortedSet revisions = new LongAVLTreeSet();
+  private final Subscription subscription;
+
+  Syncs(Subscription subscription) {
+    this.subscription = subscription;
+  }
 
   /** Says whether this is now the earliest, which the coordinator must then hear of. */
   boolean add(long min) {
-    if (revisions.size() == MOST && !revisions.contains(min)) {
+    if (!revisions.contains(min) && !takeRoom()) {
       long latest = revisions.lastLong();
       revisions.remove(latest);
       revisions.add(Math.max(latest, min));
@@ -21,9 +31,16 @@ final class Syncs {
     return revisions.add(min) && earliest() == min;
   }
 
+  private boolean takeRoom() {
+    return revisions.size() < FEW || (revisions.size() < MOST && subscription.reserve(ENTRY_BYTES));
+  }
+
   /** Forgets those that a push at this revision answers, and says whether any are left. */
   boolean remainAfter(long revision) {
     while (!revisions.isEmpty() && earliest() <= revision) {
+      if (revisions.size() > FEW) {
+        subscription.release(ENTRY_BYTES);
+      }
       revisions.remove(earliest());
     }
     return !revisions.isEmpty();

@@ -2,14 +2,20 @@ package dev.abreast.live.read;
 
 import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.Failure;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A request whose steps pass from thread to thread. It ends once, and no step runs after that. */
 public final class Call {
   private final AtomicBoolean ended = new AtomicBoolean();
   private final Consumer<Failure> refuse;
   private final Runnable onEnd;
+  private final Queue<AtomicReference<@Nullable Runnable>> waitingSteps =
+      new ConcurrentLinkedQueue<>();
 
   /**
    * Whether a member whose definition is missing or unfit is planned as one that shows this error.
@@ -39,6 +45,24 @@ public final class Call {
     }
   }
 
+  /**
+   * A step to put in a queue, which runs once. The call's end gives back the request's room at
+   * once, so the queue must not keep the request alive after that.
+   */
+  Runnable later(Runnable step) {
+    var waiting = new AtomicReference<@Nullable Runnable>(step);
+    waitingSteps.add(waiting);
+    if (hasEnded()) {
+      waiting.set(null);
+    }
+    return () -> {
+      Runnable due = waiting.getAndSet(null);
+      if (due != null) {
+        step(due);
+      }
+    };
+  }
+
   void fail(Failure failure) {
     if (end()) {
       refuse.accept(failure);
@@ -49,6 +73,7 @@ public final class Call {
   public boolean end() {
     boolean first = ended.compareAndSet(false, true);
     if (first) {
+      waitingSteps.forEach(waiting -> waiting.set(null));
       onEnd.run();
     }
     return first;

@@ -127,7 +127,7 @@ final class HeldResults {
   private synchronized void hold(Request.Query query, Caller caller, Held fresh) {
     Held held = find(query, caller, fresh.revision);
     if (held == null) {
-      long weight = OWN_BYTES + fresh.result.bytes() + RequestMemory.weigh(query.members());
+      long weight = OWN_BYTES + fresh.result.bytes() + RequestMemory.weigh(query);
       requireRoom(weight);
       held = fresh;
       held.chargedBytes = context.memory.charge(0, weight);

@@ -93,7 +93,11 @@ public final class Reads {
       Executor gate,
       Consumer<Response> answer) {
     Turns<Account>.Turn turn = turns.newTurn(client);
-    Call call = start(query.id(), query.members(), query.freshness(), client, turn, answer);
+    Call call = start(query, query.freshness(), client, turn, answer);
+    call.step(() -> refuseIfForbidden(query, caller.get()));
+    if (call.hasEnded()) {
+      return call;
+    }
     HeldResults.Held known = held.find(query, caller.get());
     if (known != null) {
       Runnable serve =
@@ -101,7 +105,7 @@ public final class Reads {
             refuseIfForbidden(query, caller.get());
             answer(call, held.nextPage(query, caller.get(), known), answer);
           };
-      call.step(() -> runInTurn(gate, turn, () -> call.step(serve)));
+      call.step(() -> runInTurn(gate, turn, call.later(serve)));
       return call;
     }
     if (query.members().size() == 1
@@ -126,7 +130,7 @@ public final class Reads {
     Consumer<Roster> run =
         roster -> {
           Runnable evaluate =
-              () -> call.step(() -> evaluate(query, roster, caller.get(), client, call, answer));
+              call.later(() -> evaluate(query, roster, caller.get(), client, call, answer));
           awaitFresh(
               query.freshness(),
               query.waitMillis(),
@@ -180,8 +184,7 @@ public final class Reads {
       Executor gate,
       Consumer<Response> answer) {
     Turns<Account>.Turn turn = turns.newTurn(client);
-    Call call =
-        start(explain.id(), explain.members(), new Freshness.Latest(), client, turn, answer);
+    Call call = start(explain, new Freshness.Latest(), client, turn, answer);
     Consumer<Map<String, @Nullable Object>> send =
         plans -> {
           if (call.end()) {
@@ -192,7 +195,7 @@ public final class Reads {
     Runnable describe =
         () ->
             resolveOrCatchUp(explain.members(), caller.actingAs(explain.as()), client, call, next);
-    call.step(() -> runInTurn(gate, turn, () -> call.step(describe)));
+    call.step(() -> runInTurn(gate, turn, call.later(describe)));
     return call;
   }
 
@@ -385,10 +388,11 @@ public final class Reads {
 
   private void onSlowLane(Account client, Call call, Runnable step) {
     Turns<Account>.Turn turn = firstSlices.newTurn(client);
+    Runnable later = call.later(step);
     Runnable task =
         () -> {
           try {
-            call.step(step);
+            later.run();
           } finally {
             turn.end();
           }
@@ -398,8 +402,9 @@ public final class Reads {
 
   /** Runs {@code next} once the graph has every commit acknowledged anywhere before this call. */
   public void awaitLatest(long waitMillis, Call call, Runnable next) {
+    Runnable later = call.later(next);
     context.cluster.confirm(
-        waitMillis, revision -> waits.until(revision, waitMillis, call, next), call::fail);
+        waitMillis, revision -> waits.until(revision, waitMillis, call, later), call::fail);
   }
 
   /** Runs {@code next} once the graph has a revision that {@code freshness} accepts. */
@@ -427,13 +432,13 @@ public final class Reads {
   }
 
   private Call start(
-      long id,
-      Map<String, Member> members,
+      Request request,
       Freshness freshness,
       Account client,
       Turns<Account>.Turn turn,
       Consumer<Response> answer) {
-    long bytes = RequestMemory.weigh(members);
+    long id = request.id();
+    long bytes = RequestMemory.weigh(request);
     boolean fits = context.requests.reserve(bytes, client.readBytes.getAndAdd(bytes));
     var call =
         new Call(

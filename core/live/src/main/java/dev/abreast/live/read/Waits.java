@@ -24,9 +24,10 @@ public final class Waits {
   /** Runs {@code next}, on any thread, once the graph is there, or fails the call as behind. */
   void until(long revision, long waitMillis, Call call, Runnable next) {
     long deadlineMillis = context.nowMillis() + Math.min(waitMillis, Long.MAX_VALUE / 2);
+    Runnable later = call.later(next);
     Wait wait;
     synchronized (this) {
-      wait = new Wait(revision, serials++, deadlineMillis, call, next);
+      wait = new Wait(revision, serials++, deadlineMillis, call, later);
       // Inside the lock, so that the release of this revision cannot slip in between.
       if (context.graph.revision() < revision && waitMillis > 0) {
         byRevision.add(wait);
@@ -52,7 +53,7 @@ public final class Waits {
     if (revision < wait.revision) {
       wait.call.fail(Refusals.behind(revision, wait.revision));
     } else {
-      wait.call.step(wait.next);
+      wait.next.run();
     }
   }
 

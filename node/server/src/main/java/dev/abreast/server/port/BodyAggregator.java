@@ -32,16 +32,20 @@ final class BodyAggregator extends HttpObjectAggregator {
           "the request is past the limit of " + Limits.REQUEST_BYTES + " bytes");
 
   private final AccessCheck gate;
+  private final DecodedParts parts;
 
-  BodyAggregator(AccessCheck gate) {
+  BodyAggregator(AccessCheck gate, DecodedParts parts) {
     super(Limits.REQUEST_BYTES);
     this.gate = gate;
+    this.parts = parts;
   }
 
   /** A part that must wait for the rest is copied, or it would keep all the room of its read. */
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    parts.setInHeaders(false);
     if (message instanceof HttpContent part && !(part instanceof LastHttpContent)) {
+      parts.addPart();
       try {
         super.channelRead(context, part.copy());
       } finally {

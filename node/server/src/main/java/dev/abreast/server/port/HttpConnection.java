@@ -66,10 +66,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       SocketThread thread,
       ReadControl readControl) {
     var connection = new HttpConnection(backend, routes, thread, readControl);
+    var headers = new CountedHeaders(readControl.parts);
     pipeline.addLast(
         connection.reads,
-        new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(HEADER_BYTES)),
-        new BodyAggregator(backend.gate()),
+        new HttpServerCodec(
+            new HttpDecoderConfig()
+                .setMaxHeaderSize(HEADER_BYTES)
+                .setHeadersFactory(headers)
+                .setTrailersFactory(headers)),
+        new BodyAggregator(backend.gate(), readControl.parts),
         connection);
   }
 
@@ -179,7 +184,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       require(backend.gate().admit(request.headers()), Role.CONSOLE);
       throw new AbreastException(BodyAggregator.TOO_LARGE);
     } else if (unreadable instanceof TooLongHttpHeaderException) {
-      return refuse(431, "the headers, with any cookies, are past " + HEADER_BYTES + " bytes");
+      return refuse(
+          431,
+          "the headers, with any cookies, are past %d bytes or %d lines"
+              .formatted(HEADER_BYTES, CountedHeaders.MOST));
     } else if (unreadable != null) {
       return refuse(400, "this is not a well-formed HTTP request");
     }

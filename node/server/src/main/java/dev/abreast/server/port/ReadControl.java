@@ -44,6 +44,9 @@ final class ReadControl extends ChannelDuplexHandler implements MessageMemory.Ho
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(10);
   private static final long RETRY_IN_A_CROWD_NANOS = MILLISECONDS.toNanos(100);
 
+  /** The decoders keep it up to date, and it counts wherever the request's bytes do. */
+  final DecodedParts parts = new DecodedParts();
+
   private final Channel channel;
   private final MessageMemory memory;
   private final Beginnings beginnings;
@@ -153,6 +156,7 @@ final class ReadControl extends ChannelDuplexHandler implements MessageMemory.Ho
   void requestRead() {
     partialBytes = discarding ? 0 : undecodedBytes.getAsInt();
     spareBytes = 0;
+    parts.endRequest();
     gaveUpShare = false;
     countedWholeBytes += countedPartialBytes;
     countedPartialBytes = 0;
@@ -184,11 +188,16 @@ final class ReadControl extends ChannelDuplexHandler implements MessageMemory.Ho
   /** What it holds of short requests: of one that is arriving, or of those that wait their turn. */
   long shortBytes() {
     long arriving = partialBytes == 0 ? 0 : spareBytes + partialBytes;
-    return partialBytes > SHORT_BYTES ? 0 : Math.max(arriving, paused ? lastReadBytes : 0);
+    return partialBytes > SHORT_BYTES
+        ? 0
+        : Math.max(arriving, paused ? lastReadBytes : 0) + parts.bytes(partialBytes);
   }
 
   /** Says whether this changed anything. */
   boolean setPaused(boolean paused) {
+    if (!paused) {
+      parts.noteNoneWaits();
+    }
     if (this.paused == paused) {
       return false;
     }
@@ -219,6 +228,7 @@ final class ReadControl extends ChannelDuplexHandler implements MessageMemory.Ho
     channel.pipeline().fireUserEventTriggered(refusal);
     if (discarding && channel.isOpen()) {
       Decoders.remove(channel.pipeline());
+      parts.clear();
     }
   }
 
@@ -230,6 +240,7 @@ final class ReadControl extends ChannelDuplexHandler implements MessageMemory.Ho
   void discardTheRest() {
     discarding = true;
     requestRead();
+    parts.noteNoneWaits();
     release();
     channel.config().setAutoRead(true);
   }
@@ -281,7 +292,8 @@ final class ReadControl extends ChannelDuplexHandler implements MessageMemory.Ho
     return channel.eventLoop().ticker().nanoTime();
   }
 
-  private void countPartial(long bytes) {
+  private void countPartial(long readBytes) {
+    long bytes = readBytes == 0 ? 0 : readBytes + parts.bytes(readBytes);
     beginnings.add(bytes - countedPartialBytes);
     countedPartialBytes = bytes;
   }
