@@ -3,6 +3,7 @@ package dev.abreast.protocol;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
 import dev.abreast.model.MemberResult;
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.model.Rows;
 import java.util.List;
 import java.util.Map;
@@ -20,16 +21,26 @@ public final class MemberJson {
 
   /** {@code {"columns":...,"rows":...}} or {@code {"error":...}}. */
   public static byte[] encode(MemberResult result) {
-    return JsonOutput.write(out -> write(out, result));
+    return encode(result, MemoryCharge.NONE);
+  }
+
+  /** The same, and tells {@code charge} of the text as it grows. */
+  public static byte[] encode(MemberResult result, MemoryCharge charge) {
+    return JsonOutput.write(charge, out -> write(out, result));
   }
 
   /** A whole member, or {@code {"remove":...,"add":...,"count":...}}. */
   public static byte[] encode(MemberUpdate update) {
+    return encode(update, MemoryCharge.NONE);
+  }
+
+  /** The same, and tells {@code charge} of the text as it grows. */
+  public static byte[] encode(MemberUpdate update, MemoryCharge charge) {
     if (update instanceof MemberUpdate.Whole whole) {
-      return encode(whole.result());
+      return encode(whole.result(), charge);
     }
     var edit = (MemberUpdate.Edit) update;
-    return JsonOutput.object(out -> fields(out, edit));
+    return JsonOutput.object(charge, out -> fields(out, edit));
   }
 
   static void write(JsonGenerator out, MemberResult result) {

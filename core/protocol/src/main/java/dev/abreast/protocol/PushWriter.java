@@ -95,10 +95,20 @@ public final class PushWriter {
     return bytes;
   }
 
-  private void begin(byte[] op, long id, long revision) {
+  /** Gives up the room of a long push, once that has been sent. */
+  public void release() {
     if (bytes.length > KEPT_BYTES) {
       bytes = new byte[KEPT_BYTES];
     }
+  }
+
+  /** Makes room for members whose names and bodies are so long, and little more. */
+  public void expect(int members, int textBytes) {
+    reserve(textBytes + 2 * members + END.length);
+  }
+
+  private void begin(byte[] op, long id, long revision) {
+    release();
     length = 0;
     number(op, id);
     number(REVISION, revision);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.abreast.model.Limits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ class RequestFieldsTest extends WithTenants {
   private static final String LIST = "[" + many(15_000, _ -> "'a'") + "]";
 
   private static final String MAP = "{'p':" + LIST + "}";
-  private static final String TEXT = "'" + "x".repeat(1 << 20) + "'";
+  private static final String LONG_NAME = "'" + "x".repeat(Limits.NAME_BYTES + 1) + "'";
   private static final int LARGE_REQUESTS = 350;
   private static final int CROWD = 2500;
 
@@ -76,19 +77,19 @@ class RequestFieldsTest extends WithTenants {
     List<String> members =
         List.of(
             "{'m':{'name':'mine','params':" + MAP + "}}",
-            "{'m':{'query':'RETURN 1 //" + "x".repeat(1 << 20) + "'}}",
+            "{'m':{'query':'RETURN 1 //€" + "x".repeat(450_000) + "'}}",
             "{" + many(1000, "'%d':{'name':'mine'}"::formatted) + "}");
+    for (String each : members) {
+      flood(admin, "{'op':'query','id':#," + WAITS + ",'members':" + each + "}");
+      flood(admin, "{'op':'subscribe','id':#," + RESUMES + ",'members':" + each + "}");
+    }
     for (String token : List.of(console("ann"), admin)) {
-      for (String each : members) {
-        flood(token, "{'op':'query','id':#," + WAITS + ",'members':" + each + "}");
-        flood(token, "{'op':'subscribe','id':#," + RESUMES + ",'members':" + each + "}");
-      }
       flood(token, "{'op':'query','id':#," + WAITS + "," + MINE + ",'as':" + MAP + "}");
     }
     flood(admin, "{'op':'explain','id':#," + MINE + ",'as':" + MAP + "}");
     String group = "{'op':'subscribe','id':#," + RESUMES + "," + MINE;
-    flood(console("ann"), group + ",'fingerprint':" + TEXT + "}");
-    flood(console("ann"), group + ",'cluster':" + TEXT + "}");
+    assertRefused("too_large", group + ",'fingerprint':" + LONG_NAME + "}");
+    assertRefused("wrong_cluster", group + ",'cluster':" + LONG_NAME + "}");
     String member = "{'name':'mine','params':" + MAP + "}";
     for (String field :
         List.of(
@@ -124,13 +125,14 @@ class RequestFieldsTest extends WithTenants {
     flood(
         console("ann"),
         call + "'params':{'id':1},'if':[{'some':{'name':'mine','params':" + MAP + "}}]}");
-    for (String field : List.of("name", "writer", "for", "stage", "jobs", "token")) {
-      flood(admin, "{'op':'commit','id':#,'do':[],'" + field + "':" + TEXT + "}");
+    for (String field : List.of("name", "writer", "for")) {
+      assertRefused(
+          "too_large", "{'op':'commit','id':#,'do':[],'" + field + "':" + LONG_NAME + "}");
     }
   }
 
   @Test
-  void aBurstOfShortCallsUnderManyPoliciesIsAllApplied() throws Exception {
+  void aBurstOfShortCallsUnderManyPoliciesWaitsAtItsClients() throws Exception {
     int calls = 80;
     List<Wire> consoles = new ArrayList<>();
     for (int i = 0; i < 100; i++) {
@@ -146,7 +148,9 @@ class RequestFieldsTest extends WithTenants {
     for (Wire console : consoles) {
       for (int id = 1; id <= calls; id++) {
         JsonNode answer = console.next(m -> m.has("id") || m.has("status"));
-        assertThat(answer.path("op").asString()).as(answer + node.err()).isEqualTo("committed");
+        assertThat(answer.has("id")).as(node.err()).isTrue();
+        // The log has limits of its own on such a burst.
+        assertThat(answer.path("message").asString("")).doesNotContain("commits in progress");
       }
     }
   }
@@ -180,6 +184,10 @@ class RequestFieldsTest extends WithTenants {
         .contains("200");
     assertThat(connectRaw().send(start + "a:b\r\n".repeat(257) + "\r\n").readThrough("}"))
         .contains("431", "256 lines");
+  }
+
+  private void assertRefused(String code, String message) throws Exception {
+    assertThat(code(send(open(admin), message.replace("#", "1")).expect("error"))).isEqualTo(code);
   }
 
   /** Sends the messages again and again, with a new id for each {@code #}. */

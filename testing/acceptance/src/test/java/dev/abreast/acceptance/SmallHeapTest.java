@@ -105,6 +105,30 @@ class SmallHeapTest extends InShell {
         });
   }
 
+  @Test
+  void pushesWhoseJsonIsManyTimesTheirRowsAreSentOrRefused() throws Exception {
+    for (int i = 0; i < 80; i++) {
+      commit("{'put':['Doc',%d],'set':{'text':'%s'}}".formatted(i, "\\u0001".repeat(100_000)));
+    }
+    String request =
+        "{'op':'subscribe','id':1,'members':{'m':{'query':'MATCH (d:Doc) RETURN d.text, d.id + %d'}}}";
+
+    together(client ->
+        () -> {
+          try (Wire console = new Wire(port)) {
+            console.send(request.formatted(client).replace('\'', '"'));
+            JsonNode answer =
+                console.next(m -> m.has("members") || m.has("code") || m.has("status"));
+            assertThat(answer.path("code").asString(answer.path("op").asString()))
+                .as(node.err())
+                .isIn("snapshot", "overloaded");
+          }
+          return null;
+        });
+
+    assertThat(http(port, "/v1/commit", "{\"do\":[]}").statusCode()).isEqualTo(200);
+  }
+
   private Void sendGenerated(Random random) throws Exception {
     try (Wire client = new Wire(port)) {
       client.expect("hello");

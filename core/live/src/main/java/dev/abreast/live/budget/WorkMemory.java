@@ -5,6 +5,8 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.MemoryCharge;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -15,11 +17,15 @@ import java.util.function.LongSupplier;
  */
 public final class WorkMemory {
   /** Smaller growth is not reported, which leaves most messages out of the shared total. */
-  private static final long STEP_BYTES = 256 << 10;
+  public static final long STEP_BYTES = 256 << 10;
+
+  /** A job that needs more than one part in this many of the limit runs beside no other such. */
+  private static final int BULKY_SHARE = 64;
 
   private final long limitBytes;
   private final LongSupplier heldBytes;
   private final AtomicLong totalBytes = new AtomicLong();
+  private final Lock bulkyTurn = new ReentrantLock(true);
 
   /** {@code heldBytes} tells what views and open requests hold of the limit. */
   public WorkMemory(long limitBytes, LongSupplier heldBytes) {
@@ -45,8 +51,36 @@ public final class WorkMemory {
     }
   }
 
+  /**
+   * The same for a job that must not be refused merely because many threads do such work at once. A
+   * bulky one, or one that finds no room, waits for its turn and starts again. So it must have no
+   * effect before its last use of the charge.
+   *
+   * @param expectedBytes a guess at its size, which spares a bulky job the first attempt
+   */
+  public <T> T inTurn(long expectedBytes, Function<MemoryCharge, T> job) {
+    if (expectedBytes <= limitBytes / BULKY_SHARE) {
+      Charge modest = new Charge(limitBytes / BULKY_SHARE);
+      try {
+        return job.apply(modest);
+      } catch (AbreastException refused) {
+        if (refused.code() != ErrorCode.OVERLOADED) {
+          throw refused;
+        }
+      } finally {
+        modest.release();
+      }
+    }
+    bulkyTurn.lock();
+    try {
+      return charged(job);
+    } finally {
+      bulkyTurn.unlock();
+    }
+  }
+
   public Charge newCharge() {
-    return new Charge();
+    return new Charge(Long.MAX_VALUE);
   }
 
   /** Views that fill the limit still leave some room, so that commits go on. */
@@ -63,10 +97,13 @@ public final class WorkMemory {
    * fit.
    */
   public final class Charge implements MemoryCharge {
+    private final long mostBytes;
     private long bytes;
     private long chargedBytes;
 
-    private Charge() {}
+    private Charge(long mostBytes) {
+      this.mostBytes = mostBytes;
+    }
 
     @Override
     public void add(long more) {
@@ -77,7 +114,7 @@ public final class WorkMemory {
       long total = totalBytes.addAndGet(bytes - chargedBytes);
       chargedBytes = bytes;
       expect(0);
-      if (more > 0 && total > roomBytes()) {
+      if (more > 0 && (bytes > mostBytes || total > roomBytes())) {
         throw new AbreastException(Refusals.outOfMemory());
       }
     }

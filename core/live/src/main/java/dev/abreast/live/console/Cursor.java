@@ -216,6 +216,15 @@ final class Cursor {
     };
   }
 
+  /** The length of the names and bodies that a push would carry. */
+  int textBytes(byte[][] bodies) {
+    int bytes = 0;
+    for (int slot = 0; slot < names.length; slot++) {
+      bytes += bodies[slot].length > 0 ? names[slot].length + bodies[slot].length : 0;
+    }
+    return bytes;
+  }
+
   /**
    * Writes the push for a newer cut, and moves there.
    *
@@ -223,10 +232,8 @@ final class Cursor {
    * @return the length of the push in the writer
    */
   int advance(Cut cut, PushWriter writer, byte[][] bodies) {
-    boolean anyMember = false;
-    for (int slot = 0; slot < names.length; slot++) {
-      anyMember |= bodies[slot].length > 0;
-    }
+    int textBytes = textBytes(bodies);
+    boolean anyMember = textBytes > 0;
     long first = Protocol.NONE;
     if (revision != Protocol.NONE && (anyMember || modified)) {
       first = Math.clamp(inStep ? cut.first() : outdatedFrom, revision + 1, cut.revision());
@@ -240,6 +247,7 @@ final class Cursor {
       writer.beginDelta(
           id, cut.revision(), revision, cut.timeMillis(), cut.mark(), first, version, changed);
     }
+    writer.expect(names.length, textBytes);
     for (int slot = 0; slot < names.length; slot++) {
       if (bodies[slot].length > 0) {
         writer.member(names[slot], bodies[slot]);

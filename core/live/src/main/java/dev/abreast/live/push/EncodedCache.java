@@ -2,6 +2,7 @@ package dev.abreast.live.push;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.live.budget.WorkMemory;
 import dev.abreast.view.eval.Sizes;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ public final class EncodedCache {
 
   private static final int ENTRY_BYTES = 96;
   private static final long KEEP_MILLIS = 10_000;
+
+  /** The room for JSON while it is made. */
+  final WorkMemory work;
 
   private final long limitBytes;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -37,7 +41,8 @@ public final class EncodedCache {
     }
   }
 
-  public EncodedCache(long limitBytes) {
+  public EncodedCache(long limitBytes, WorkMemory work) {
+    this.work = work;
     this.limitBytes = limitBytes;
   }
 

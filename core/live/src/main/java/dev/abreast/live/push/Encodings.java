@@ -3,11 +3,13 @@ package dev.abreast.live.push;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Failure;
+import dev.abreast.model.MemoryCharge;
 import dev.abreast.protocol.MemberJson;
 import dev.abreast.protocol.MemberUpdate;
 import dev.abreast.view.Diff;
 import dev.abreast.view.Result;
 import java.util.ArrayList;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,29 +76,43 @@ public final class Encodings {
    * What a console that holds {@code base}, or nothing, needs. It is empty if the rows are equal.
    */
   public byte[] from(@Nullable Encodings base) {
-    Failure known = refusal;
-    if (known != null) {
-      throw new AbreastException(known);
+    Failure refused = refusal;
+    if (refused != null) {
+      throw new AbreastException(refused);
     }
     if (base == null) {
-      return whole();
+      byte[] known = jsonOf(whole);
+      return known != null ? known : charged(this::whole);
     }
     if (base == this) {
       return UNCHANGED;
     }
+    byte[] known = keptUpdate(base);
+    return known != null ? known : charged(charge -> update(base, charge));
+  }
+
+  /** The job looks again for what is kept, which another may have made while it waited. */
+  private byte[] charged(Function<MemoryCharge, byte[]> job) {
+    return cache == null ? job.apply(MemoryCharge.NONE) : cache.work.inTurn(result.bytes(), job);
+  }
+
+  private byte @Nullable [] keptUpdate(Encodings base) {
     if (base.token == previousToken) {
-      byte[] step = jsonOf(stepFromPrevious);
-      if (step == null) {
-        step = encodeUpdate(base);
-        stepFromPrevious = keep(step);
-      }
-      return step;
+      return jsonOf(stepFromPrevious);
     }
     Leap leap = lastLeap;
-    byte[] json = leap != null && leap.baseToken == base.token ? leap.kept.json() : null;
+    return leap != null && leap.baseToken == base.token ? leap.kept.json() : null;
+  }
+
+  private byte[] update(Encodings base, MemoryCharge charge) {
+    byte[] json = keptUpdate(base);
     if (json == null) {
-      json = encodeUpdate(base);
-      lastLeap = new Leap(base.token, keep(json));
+      json = encodeUpdate(base, charge);
+      if (base.token == previousToken) {
+        stepFromPrevious = keep(json);
+      } else {
+        lastLeap = new Leap(base.token, keep(json));
+      }
     }
     return json;
   }
@@ -119,46 +135,47 @@ public final class Encodings {
     return isQuick ? 0 : (long) result.rowCount() + base.result.rowCount();
   }
 
-  private byte[] whole() {
+  private byte[] whole(MemoryCharge charge) {
     byte[] json = jsonOf(whole);
     if (json == null) {
-      json = MemberJson.encode(result.toMemberResult());
+      json = MemberJson.encode(result.toMemberResult(), charge);
       whole = keep(json);
     }
     return json;
   }
 
-  private byte[] encodeUpdate(Encodings base) {
+  private byte[] encodeUpdate(Encodings base, MemoryCharge charge) {
     Failure failure = result.failure();
     if (failure != null) {
-      return failure.equals(base.result.failure()) ? UNCHANGED : whole();
+      return failure.equals(base.result.failure()) ? UNCHANGED : whole(charge);
     }
     if (base.result.failure() != null) {
-      return whole();
+      return whole(charge);
     }
     Diff diff = result.diffFrom(base.result);
     if (diff.isEmpty()) {
       return UNCHANGED;
     }
     if (diff.added().size() == result.rowCount() && result.rowCount() >= MANY_ROWS) {
-      return whole();
+      return whole(charge);
     }
     var inserts = new ArrayList<MemberUpdate.Insert>(diff.added().size());
     for (int i = 0; i < diff.added().size(); i++) {
       inserts.add(new MemberUpdate.Insert(diff.addedAt().getInt(i), diff.added().get(i)));
     }
     byte[] edit =
-        MemberJson.encode(new MemberUpdate.Edit(diff.removed(), inserts, result.rowCount()));
+        MemberJson.encode(
+            new MemberUpdate.Edit(diff.removed(), inserts, result.rowCount()), charge);
     int edited = diff.removed().size() + inserts.size();
     boolean isLong = Math.max(result.rowCount(), base.result.rowCount()) >= MANY_ROWS;
-    return isLong && edited >= result.rowCount() / 2 ? shorter(edit) : edit;
+    return isLong && edited >= result.rowCount() / 2 ? shorter(edit, charge) : edit;
   }
 
-  private byte[] shorter(byte[] edit) {
+  private byte[] shorter(byte[] edit, MemoryCharge charge) {
     try {
-      byte[] all = whole();
+      byte[] all = whole(charge);
       return all.length < edit.length ? all : edit;
-    } catch (AbreastException tooLargeWhole) {
+    } catch (AbreastException noRoomForWhole) {
       return edit;
     }
   }

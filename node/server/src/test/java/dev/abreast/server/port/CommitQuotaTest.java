@@ -59,6 +59,27 @@ final class CommitQuotaTest {
     assertThat(sent).endsWith(-1);
   }
 
+  @Test
+  void allSubjectsTogetherAreBoundedAndAreSlowedDownBeforeTheyAreRefused() {
+    quota = new CommitQuota(new CommitRoom(256 << 20));
+    IntStream.range(0, 20).forEach(number -> send("greedy", number, 1 << 20));
+    assertThat(quota.isCrowded()).isFalse();
+    answers.clear();
+
+    IntStream.range(0, 16).forEach(number -> send("user" + number, number, 1 << 20));
+    assertThat(quota.isCrowded()).isTrue();
+    assertThat(answers).isEmpty();
+
+    IntStream.range(16, 100).forEach(number -> send("user" + number, number, 1 << 20));
+    assertThat(answers).hasSize(100 - 32);
+
+    while (!inFlight.isEmpty()) {
+      inFlight.remove().accept(new Committed(1, 0));
+      runThread();
+    }
+    assertThat(quota.isCrowded()).isFalse();
+  }
+
   private void send(String subject, int number, int bytes) {
     quota.send(
         subject,
