@@ -12,7 +12,9 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.SequencedSet;
@@ -82,9 +84,16 @@ final class SocketThread implements SessionThread {
 
   /** Runs what sets a new connection up, when it is its turn. Until then it is not read. */
   void startInTurn(Channel channel, Runnable setUp) {
-    // A reset is reported even for a connection that is not read.
+    // A reset is reported even for a connection that is not read. Bytes come too, if its client
+    // has left, or with a stale event of the connection that had its file descriptor before.
+    Queue<Object> early = new ArrayDeque<>(0);
     var whileWaiting =
         new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object message) {
+            early.add(message);
+          }
+
           @Override
           public void exceptionCaught(ChannelHandlerContext context, Throwable problem) {
             drop(channel, problem);
@@ -97,13 +106,23 @@ final class SocketThread implements SessionThread {
             channel.pipeline().remove(whileWaiting);
             setUp.run();
             channel.config().setAutoRead(true);
+            while (!early.isEmpty()) {
+              channel.pipeline().fireChannelRead(early.remove()).fireChannelReadComplete();
+            }
           } catch (RuntimeException | OutOfMemoryError problem) {
             drop(channel, problem);
           }
         };
     if (!accepted.add(channel, start)) {
       channel.config().setAutoRead(false);
-      var _ = channel.closeFuture().addListener(_ -> accepted.remove(channel));
+      var _ =
+          channel
+              .closeFuture()
+              .addListener(_ -> {
+                accepted.remove(channel);
+                early.forEach(ReferenceCountUtil::release);
+                early.clear();
+              });
     }
   }
 

@@ -50,6 +50,24 @@ class ClientPortTest extends WithBackend {
   }
 
   @Test
+  void whatIsReadOfAConnectionWhileItWaitsComesOnceItIsSetUp() {
+    var loop = new EmbeddedChannel();
+    var thread = new SocketThread(loop.eventLoop(), backend);
+    for (int i = 0; i < AcceptQueue.LEAST_IN_A_TURN; i++) {
+      thread.startInTurn(new EmbeddedChannel(), () -> {});
+    }
+    var waiting = new EmbeddedChannel();
+    thread.startInTurn(waiting, () -> {});
+
+    waiting.writeInbound("first", "second");
+    assertThat(waiting.inboundMessages()).isEmpty();
+    loop.advanceTimeBy(1, MILLISECONDS);
+    loop.runPendingTasks();
+
+    assertThat(waiting.inboundMessages()).containsExactly("first", "second");
+  }
+
+  @Test
   void aCrowdIsServedWithNoHandshakeForThoseWhoHaveLeft(@TempDir Path folder) throws Exception {
     SslContext context = SelfSigned.server(folder, "ec -pkeyopt ec_paramgen_curve:P-256");
     var begun = new AtomicInteger();
