@@ -108,7 +108,7 @@ We also ran 900 seeds of `CrossingsTest` on a build whose estimates for rules an
 | [Idle memory for the heap](idle-memory.md) | memory that is unused now can be spared, and the graph's limit leaves room for the whole heap | `HeapTest`, with and without idle memory. It stays within the heap's limit |
 | [Rebalancing](rebalancing.md) | all nodes work out the same flows, and a client that can't move loses nothing | `RebalancingTest` and `ZonesTest`. A third of the simulation's random clusters move consoles all the time. It keeps about 60 bytes for each connection |
 | [A definition's error](member-errors.md) | no cut goes out by a member's old meaning or old error | each is checked before it is sent, which `NamesTest` tries. The names in use take 4 bytes each in a summary, and only defined ones count |
-| [The accept queue](accept-queue.md) | nothing reads a connection before it is set up, and a crowd ends | `ClientPortTest` and `AcceptQueueTest`. Only the order depends on it. It keeps about 150 bytes for each connection that waits, and those count among the node's connections |
+| [The accept queue](accept-queue.md) | a crowd ends. What is read of a connection before it is set up is kept for it | `ClientPortTest` and `AcceptQueueTest`. Only the order depends on it. It keeps about 150 bytes for each connection that waits, and those count among the node's connections |
 | [The gap between reads](read-gap.md) | nothing, since unread commits wait in the socket, in order, for 2 ms at most | `ReadGapTest` crosses it with pauses, long requests and closing. It keeps 21 bytes and one timer for each connection |
 | [A rarer `alive`](socket-budget.md#a-rarer-alive) | only a client that has offered to wait gets it, and none just after a request | `IdleTimersTest`, `SessionTest` and a protocol case. It keeps 8 bytes for each connection |
 
@@ -229,3 +229,6 @@ Its first three failures on the mended code were its own. In a console's own tex
 | [A commit's user](repeats-and-users.md), in the clients | issuer, subject and role tell users apart | the protocol cases of `tokens.json`. Each open commit refers to one name |
 | [A feed's integers](bugs/mirror-turns-integers-into-doubles.md), in JavaScript | a node writes every double with a point or an exponent | `ValueJson.writeDouble`. It keeps one copy of a `set`, while the consumer holds that `set` |
 | A hidden page's watchdog | the browser wakes a timer that is set from a message about once a second | `browser/hidden-tab.js`, in Chromium. `timers.js` keeps one channel for each timer, until its message comes |
+| [The weight of a request](bugs/fields-that-nothing-weighed-ended-a-node.md) | a field takes about what `RequestMemory` says, and a header or fragment 160 bytes | `RequestFieldsTest`, at 256 MiB. `RequestMemory.weigh` doesn't compile if a request gains a field |
+| [Consoles' open commits](bugs/waiting-named-writes-ended-a-node.md) | a waiting commit keeps little but its encoded bytes | `CommitQuota`, at an eighth of the heap or 48 MiB |
+| [Bulky pushes in turn](bugs/json-of-pushes-ended-a-node.md) | a quarter of the heap is free for the one whose turn it is | `WorkMemory.inTurn`, `SmallHeapTest` and `TightRoomTest` |

@@ -124,7 +124,7 @@ class RequestFieldsTest extends WithTenants {
     flood(console("ann"), call + "'params':{'id':" + LIST + "}}");
     flood(
         console("ann"),
-        call + "'params':{'id':1},'if':[{'some':{'name':'mine','params':" + MAP + "}}]}");
+        call + "'params':{'id':1},'if':[{'some':{'name':'mine'},'params':" + MAP + "}]}");
     for (String field : List.of("name", "writer", "for")) {
       assertRefused(
           "too_large", "{'op':'commit','id':#,'do':[],'" + field + "':" + LONG_NAME + "}");

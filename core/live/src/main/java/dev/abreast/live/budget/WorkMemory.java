@@ -60,7 +60,7 @@ public final class WorkMemory {
    */
   public <T> T inTurn(long expectedBytes, Function<MemoryCharge, T> job) {
     if (expectedBytes <= limitBytes / BULKY_SHARE) {
-      Charge modest = new Charge(limitBytes / BULKY_SHARE);
+      Charge modest = new Charge(0, limitBytes / BULKY_SHARE);
       try {
         return job.apply(modest);
       } catch (AbreastException refused) {
@@ -71,16 +71,19 @@ public final class WorkMemory {
         modest.release();
       }
     }
+    // The largest result is a quarter of the limit, and its JSON is held twice.
+    Charge alone = new Charge(limitBytes / 2, Long.MAX_VALUE);
     bulkyTurn.lock();
     try {
-      return charged(job);
+      return job.apply(alone);
     } finally {
+      alone.release();
       bulkyTurn.unlock();
     }
   }
 
   public Charge newCharge() {
-    return new Charge(Long.MAX_VALUE);
+    return new Charge(0, Long.MAX_VALUE);
   }
 
   /** Views that fill the limit still leave some room, so that commits go on. */
@@ -97,11 +100,15 @@ public final class WorkMemory {
    * fit.
    */
   public final class Charge implements MemoryCharge {
+    /** So much it may have however little room there is. */
+    private final long assuredBytes;
+
     private final long mostBytes;
     private long bytes;
     private long chargedBytes;
 
-    private Charge(long mostBytes) {
+    private Charge(long assuredBytes, long mostBytes) {
+      this.assuredBytes = assuredBytes;
       this.mostBytes = mostBytes;
     }
 
@@ -114,7 +121,7 @@ public final class WorkMemory {
       long total = totalBytes.addAndGet(bytes - chargedBytes);
       chargedBytes = bytes;
       expect(0);
-      if (more > 0 && (bytes > mostBytes || total > roomBytes())) {
+      if (more > 0 && bytes > assuredBytes && (bytes > mostBytes || total > roomBytes())) {
         throw new AbreastException(Refusals.outOfMemory());
       }
     }

@@ -73,7 +73,9 @@ public final class Call {
   public boolean end() {
     boolean first = ended.compareAndSet(false, true);
     if (first) {
-      waitingSteps.forEach(waiting -> waiting.set(null));
+      for (AtomicReference<@Nullable Runnable> waiting : waitingSteps) {
+        waiting.set(null);
+      }
       onEnd.run();
     }
     return first;

@@ -287,7 +287,8 @@ class HttpConnectionTest extends WithBackend {
 
   @Test
   void stalledShortRequestsHaveATotalAndWholeOnesLeaveIt() {
-    int sent = BACKLOGS_BYTES / 20 - 100;
+    // Twenty fit, each with the objects of its two headers and two pieces.
+    int sent = BACKLOGS_BYTES / 20 - 100 - 4 * 160;
     for (int i = 0; i < 30; i++) {
       EmbeddedChannel channel = post(sent + 1, sent);
       channel.pipeline().fireChannelReadComplete();
