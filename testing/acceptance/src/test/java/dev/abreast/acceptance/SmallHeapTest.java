@@ -111,12 +111,12 @@ class SmallHeapTest extends InShell {
       commit("{'put':['Doc',%d],'set':{'text':'%s'}}".formatted(i, "\\u0001".repeat(100_000)));
     }
     String request =
-        "{'op':'subscribe','id':1,'members':{'m':{'query':'MATCH (d:Doc) RETURN d.text, d.id + %d'}}}";
+        "{'op':'subscribe','id':1,'members':{'m':{'query':'MATCH (d:Doc) RETURN d.text, d.id + #'}}}";
 
     together(client ->
         () -> {
           try (Wire console = new Wire(port)) {
-            console.send(request.formatted(client).replace('\'', '"'));
+            console.send(request.replace("#", String.valueOf(client)).replace('\'', '"'));
             JsonNode answer =
                 console.next(m -> m.has("members") || m.has("code") || m.has("status"));
             assertThat(answer.path("code").asString(answer.path("op").asString()))
