@@ -8,7 +8,7 @@ run(async () => {
   const room = await scene.room();
   await scene.settleAt(0.3 * room);
   if (!CONTROL) await watchTotals(scene.nodes, 120, { first: 400 });
-  scene.writer.rate = 2 * room;
+  scene.writer.rate = 4 * room;
   const samples = await observe(22, scene);
   return (
     samples.some(({ hasLimit, second }) => hasLimit && second <= 5) ||

@@ -9,10 +9,10 @@ run(async () => {
   if (!CONTROL) {
     let share = 0.1;
     const setShare = starve(scene.nodes[1], share);
-    await observe(40, scene, ({ live }) => {
+    await observe(40, scene, ({ tailAgeMs }) => {
       share *= 0.85;
       setShare(share);
-      return live < 340;
+      return tailAgeMs > 3000;
     });
   }
   return lately(await observe(60, scene), "tailAgeMs") < 3000;

@@ -15,7 +15,7 @@ const {
   until,
 } = require("../lib");
 
-const KEEPS_FLUSHED_END = String.raw`
+const KEEPS_FLUSHED_END = `
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
