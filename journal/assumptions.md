@@ -232,3 +232,4 @@ Its first three failures on the mended code were its own. In a console's own tex
 | [The weight of a request](bugs/fields-that-nothing-weighed-ended-a-node.md) | a field takes about what `RequestMemory` says, and a header or fragment 160 bytes | `RequestFieldsTest`, at 256 MiB. `RequestMemory.weigh` doesn't compile if a request gains a field |
 | [Consoles' open commits](bugs/waiting-named-writes-ended-a-node.md) | a waiting commit keeps little but its encoded bytes | `CommitQuota`, at an eighth of the heap or 48 MiB |
 | [Bulky pushes in turn](bugs/json-of-pushes-ended-a-node.md) | a quarter of the heap is free for the one whose turn it is | `WorkMemory.inTurn`, `SmallHeapTest` and `TightRoomTest` |
+| [A former user's commit in doubt](bugs/commit-applied-after-its-user-changed.md) | no node's clock is 4 hours ahead of the leader's | nothing checks it in the client. The limit of 20 hours on resends makes the same allowance |

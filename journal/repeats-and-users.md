@@ -1,6 +1,6 @@
 # What a repeat must bring, and whose commit it is
 
-[A repeat from a new client](bugs/repeat-from-a-new-client-is-called-unapplied.md) is now in doubt from the start, and [a commit keeps its user](bugs/queued-commit-runs-as-the-next-user.md). Two related bugs stay open. The options below were reasoned about, and only the chosen ones were built.
+[A repeat from a new client](bugs/repeat-from-a-new-client-is-called-unapplied.md) is now in doubt from the start, and [a commit keeps its user](bugs/queued-commit-runs-as-the-next-user.md). Of two related bugs, the first stays open. The options below were reasoned about, and only the chosen ones were built.
 
 ## A repeat after a day
 
@@ -23,11 +23,11 @@ A user is a token's issuer, subject and role. Comparing all claims would also no
 
 ## A commit in doubt when its user changes
 
-The client can't use up a key in the former subject's scope, so a late attempt can apply after `outcome_forgotten`.
+The client can't use up a key in the former subject's scope, so [a late attempt could apply after `outcome_forgotten`](bugs/commit-applied-after-its-user-changed.md).
 
 | Option | Why not |
 | --- | --- |
-| Say `unknown_outcome` until the deadline | It is true, but the advised loop would run for 20 hours |
+| **Say `unknown_outcome` until the deadline** | Chosen, since it is true and gives nobody a new right. The advised loop can run for a day, so each repeat pauses for a second |
 | Give a console's attempts a deadline of seconds | A slow election or a wrong clock would use up the keys of sound commits |
 | Use up the key with the former token | That token has often expired, which is why the user changed |
-| A node accepts an expired token for using up its own keys, and for nothing else | It would close the bug. It adds to the protocol and to the checks of tokens, and has not been tried |
+| A node accepts an expired token for using up its own keys, and for nothing else | It would end the loop at once. It adds to the protocol and to the checks of tokens, and has not been tried |

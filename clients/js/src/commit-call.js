@@ -27,6 +27,9 @@ const OTHER_SCOPE = "the client's subject or role has changed since";
 const OTHER_USER = "the client's subject or role has changed since the commit was made";
 const TOO_OLD = "it is so old that the cluster may have forgotten its writer";
 
+/** Paces a caller that repeats a commit which can't be sent. */
+const REPEAT_PAUSE_MS = 1000;
+
 /** @param {AbreastError} refusal */
 function settles({ code, revision }) {
   return (
@@ -106,7 +109,7 @@ export class CommitCall extends Call {
       // A writer that the client has drawn is the same in every scope.
       writers: this.#ownKey && link.writers,
     };
-    if (doubt.hasChangedScope(now)) this.#withhold(OTHER_SCOPE);
+    if (doubt.hasChangedScope(now)) this.#withholdFromOtherScope(now);
     else if (this.#user.name !== link.users.current.name) this.#withhold(OTHER_USER, "forbidden");
     else if (!this.#forgottenBecause && doubt.isOld(now)) this.#withhold(TOO_OLD);
     if (this.#wasWithheld || (turn && !turn.take())) return undefined;
@@ -132,18 +135,28 @@ export class CommitCall extends Call {
     const own = isTimeKnown ? this.#doubt.deadline(now) : Infinity;
     const given = this.#givenDeadline;
     this.#mayExpireUnseen ||= own < given || this.#doubt.isAssumed || this.#doubt.isOverdue(now);
+    this.#doubt.lastDeadline = Math.max(this.#doubt.lastDeadline, Math.min(own, given));
     if (own < given) return `"deadline":${own},${canCorrect ? '"first":true,' : ""}`;
     return given === Infinity ? "" : `"deadline":${given},`;
+  }
+
+  /**
+   * Nobody else can use up a user's key, so only their deadlines end that user's attempts.
+   * @param {Occasion} now
+   */
+  #withholdFromOtherScope(now) {
+    if (this.#doubt.hasExpired(now)) this.#withhold(OTHER_SCOPE);
+    else this.#withhold(OTHER_SCOPE, "unknown_outcome", this.#leftDoubt ? 0 : REPEAT_PAUSE_MS);
   }
 
   /**
    * Fails in a task of its own, since each failure starts the next commit of the line.
    * @param {string} message
    */
-  #withhold(message, code = "outcome_forgotten") {
+  #withhold(message, code = "outcome_forgotten", delayMs = 0) {
     this.#wasWithheld = true;
     clearTimeout(this.timeout);
-    this.timeout = setTimeout(() => this.session.fail(this, { code, message }));
+    this.timeout = setTimeout(() => this.session.fail(this, { code, message }), delayMs);
   }
 
   /**

@@ -1,6 +1,8 @@
 /** A cluster forgets a writer that has been idle for 24 hours. The rest allows for its clocks. */
 const RESEND_MS = 20 * 3_600_000;
 
+const CLOCK_ALLOWANCE_MS = 4 * 3_600_000;
+
 const MOST_REMEMBERED = 100_000;
 
 /**
@@ -16,6 +18,8 @@ const MOST_REMEMBERED = 100_000;
 /** Whether the commit with one writer and `seq` may have applied, and so whether it may go again. */
 export class Doubt {
   calls = 0;
+  /** The latest that any attempt has had. */
+  lastDeadline = 0;
   #inFlight = 0;
   #mayHaveApplied = false;
   /**
@@ -63,6 +67,14 @@ export class Doubt {
    */
   isOverdue(now) {
     return now.clusterTime - this.#firstOr(now).clusterTime >= RESEND_MS;
+  }
+
+  /**
+   * Whether every attempt is too late to apply.
+   * @param {Occasion} now
+   */
+  hasExpired({ clusterTime, revisionTime }) {
+    return revisionTime > this.lastDeadline || clusterTime - CLOCK_ALLOWANCE_MS > this.lastDeadline;
   }
 
   /**

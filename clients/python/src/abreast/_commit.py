@@ -22,6 +22,9 @@ _OTHER_SCOPE = "the client's subject or role has changed since"
 _OTHER_USER = "the client's subject or role has changed since the commit was made"
 _TOO_OLD = "it is so old that the cluster may have forgotten its writer"
 
+# Paces a caller that repeats a commit which can't be sent.
+_REPEAT_PAUSE_MS = 1000
+
 
 class CommitCall(Call):
     """Each attempt names the cluster of the first, and expires before that can forget the writer.
@@ -70,7 +73,7 @@ class CommitCall(Call):
         revision_time = self.session.revision_time
         now = Occasion(clock.now(), clock.unix(), link.cluster_time, revision_time, scope)
         if doubt.has_changed_scope(now):
-            self._withhold(_OTHER_SCOPE)
+            self._withhold_from_other_scope(now)
         elif self._user != link.users.current:
             self._withhold(_OTHER_USER, "forbidden")
         elif not self._forgotten_because and doubt.is_old(now):
@@ -100,15 +103,24 @@ class CommitCall(Call):
         self._may_expire_unseen |= (
             own < given or self._doubt.is_assumed or self._doubt.is_overdue(now)
         )
+        self._doubt.last_deadline = max(self._doubt.last_deadline, min(own, given))
         if own < given:
             return {"deadline": own, "first": True} if can_correct else {"deadline": own}
         return {} if given == math.inf else {"deadline": given}
 
-    def _withhold(self, cause: str, code: str = "outcome_forgotten") -> None:
+    def _withhold_from_other_scope(self, now: Occasion) -> None:
+        """Nobody else can use up a user's key, so only their deadlines end that user's attempts."""
+        if self._doubt.has_expired(now):
+            self._withhold(_OTHER_SCOPE)
+        else:
+            delay_ms = 0 if self._left_doubt else _REPEAT_PAUSE_MS
+            self._withhold(_OTHER_SCOPE, "unknown_outcome", delay_ms)
+
+    def _withhold(self, cause: str, code: str = "outcome_forgotten", delay_ms: int = 0) -> None:
         """Fails in a task of its own, since each failure starts the next commit of the line."""
         self._was_withheld = True
         error = AbreastError(code, cause)
-        self.timeout.set(0, lambda: self.session.fail(self, error))
+        self.timeout.set(delay_ms, lambda: self.session.fail(self, error))
 
     def end_attempt(self, may_have_applied: bool) -> None:
         if self.in_flight:

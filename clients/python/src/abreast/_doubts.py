@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 # A cluster forgets a writer that has been idle for 24 hours. The rest allows for its clocks.
 _RESEND_MS = 20 * 3_600_000
+_CLOCK_ALLOWANCE_MS = 4 * 3_600_000
 _MOST_REMEMBERED = 100_000
 
 Key = tuple[str, int | None]
@@ -25,6 +26,8 @@ class Doubt:
 
     def __init__(self, is_assumed: bool = False) -> None:
         self.calls = 0
+        # The latest that any attempt has had.
+        self.last_deadline: float = 0
         # Whether there may be an attempt of which this client knows nothing.
         self.is_assumed = is_assumed
         self._may_have_applied = False
@@ -52,6 +55,11 @@ class Doubt:
 
     def is_overdue(self, now: Occasion) -> bool:
         return now.cluster_time - self._first_or(now).cluster_time >= _RESEND_MS
+
+    def has_expired(self, now: Occasion) -> bool:
+        """Whether every attempt is too late to apply."""
+        last = self.last_deadline
+        return now.revision_time > last or now.cluster_time - _CLOCK_ALLOWANCE_MS > last
 
     def deadline(self, now: Occasion) -> float:
         """It passes before the cluster can forget the first attempt."""

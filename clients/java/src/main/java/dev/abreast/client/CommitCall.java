@@ -34,6 +34,9 @@ final class CommitCall extends Call<Response.Committed> {
           ErrorCode.OUTCOME_FORGOTTEN,
           "it is so old that the cluster may have forgotten its writer");
 
+  /** Paces a caller that repeats a commit which can't be sent. */
+  private static final long REPEAT_PAUSE_MILLIS = 1000;
+
   private final OpenCommit.Writer writer;
   private final Users.User user;
   private final long givenDeadlineMillis;
@@ -89,11 +92,11 @@ final class CommitCall extends Call<Response.Committed> {
     // A writer that the client has drawn is the same in every scope.
     Doubt.Occasion now = session.link.occasion(turn == null, session.revisionMillis);
     if (doubt.hasChangedScope(now)) {
-      withhold(OTHER_SCOPE);
+      withholdFromOtherScope(now);
     } else if (!session.link.users.isCurrent(user)) {
-      withhold(OTHER_USER);
+      withhold(OTHER_USER, 0);
     } else if (forgottenBecause == null && doubt.isOld(now)) {
-      withhold(TOO_OLD);
+      withhold(TOO_OLD, 0);
     }
     if (wasWithheld || (turn != null && !turn.take())) {
       return;
@@ -116,6 +119,8 @@ final class CommitCall extends Call<Response.Committed> {
     boolean isTimeKnown = canCorrect || !isFirst || now.revisionMillis() > 0;
     long ownMillis = isTimeKnown ? doubt.deadlineMillis(now) : Commit.NO_DEADLINE;
     mayExpireUnseen |= ownMillis < givenDeadlineMillis || doubt.isAssumed || doubt.isOverdue(now);
+    doubt.lastDeadlineMillis =
+        Math.max(doubt.lastDeadlineMillis, Math.min(ownMillis, givenDeadlineMillis));
     if (ownMillis < givenDeadlineMillis) {
       return ",\"deadline\":" + ownMillis + (canCorrect ? ",\"first\":true" : "");
     }
@@ -139,11 +144,22 @@ final class CommitCall extends Call<Response.Committed> {
         .array();
   }
 
+  /** Nobody else can use up a user's key, so only their deadlines end that user's attempts. */
+  private void withholdFromOtherScope(Doubt.Occasion now) {
+    if (doubt.hasExpired(now)) {
+      withhold(OTHER_SCOPE, 0);
+    } else {
+      withhold(
+          new Failure(ErrorCode.UNKNOWN_OUTCOME, OTHER_SCOPE.message()),
+          leftDoubt ? 0 : REPEAT_PAUSE_MILLIS);
+    }
+  }
+
   /** Fails in a task of its own, since each failure starts the next commit of the line. */
-  private void withhold(Failure failure) {
+  private void withhold(Failure failure, long delayMillis) {
     wasWithheld = true;
     timeout.cancel();
-    timeout = session.environment.schedule(0, () -> session.fail(this, failure));
+    timeout = session.environment.schedule(delayMillis, () -> session.fail(this, failure));
   }
 
   @Override

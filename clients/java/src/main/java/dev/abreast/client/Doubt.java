@@ -28,7 +28,12 @@ final class Doubt {
     }
   }
 
+  private static final long CLOCK_ALLOWANCE_MILLIS = 4 * 3_600_000;
+
   int calls;
+
+  /** The latest that any attempt has had. */
+  long lastDeadlineMillis;
 
   /** Whether there may be an attempt of which this client knows nothing. */
   boolean isAssumed;
@@ -66,6 +71,12 @@ final class Doubt {
   /** Whether the nodes' clocks make the commit old. The log can tell if they are right. */
   boolean isOverdue(Occasion now) {
     return now.clusterMillis() - firstOr(now).clusterMillis() >= Protocol.RESEND_MILLIS;
+  }
+
+  /** Whether every attempt is too late to apply. */
+  boolean hasExpired(Occasion now) {
+    return now.revisionMillis() > lastDeadlineMillis
+        || now.clusterMillis() - CLOCK_ALLOWANCE_MILLIS > lastDeadlineMillis;
   }
 
   /** The deadline of an attempt, which passes before the cluster can forget the first one. */
