@@ -47,6 +47,10 @@ final class ObjectionTest {
         "CALL (d) { MATCH (d)<--(l:Load) RETURN l AS n LIMIT 1 }",
         "CALL (d) { MATCH (d)<--(l:Load) RETURN l.kg AS n } WITH n WHERE n < 3",
         "MATCH (d)<--(l:Load) WITH count(l) AS n",
+        "MATCH (d)<--(l:Load) WHERE l.end > $x WITH sum(l.kg) AS n",
+        "MATCH (d)<--(n:Load) WHERE n.kg / toInteger(n.km) > $x",
+        "MATCH (d)<--(l:Load) WHERE l.kg / l.km > 1 WITH l.day AS day, count(*) AS n",
+        "MATCH (d)<--(n:Load) WHERE n.kg / CASE n.km WHEN 0 THEN 1 ELSE n.km END > $x",
         "MATCH (n:Load {c: $auth.c}) WHERE (n)<--(:User {id: $auth.sub}) OR 'open' IN n.tags",
         "MATCH (n:Load) WHERE $auth.admin OR (((n)<--(:User {id: $auth.sub}) OR n.by = $auth.sub) AND n.k = 1)",
         "MATCH (n:Load {c: $auth.c}) WHERE n.due < $x AND ((n)<--(:User {id: $auth.sub}) OR n.kg / $x > 1)",
@@ -67,7 +71,16 @@ final class ObjectionTest {
         "MATCH (l:Load {id: $l}) WITH CASE WHEN l.held THEN fail('held') END AS x WITH count(*) AS n",
         "UNWIND $ids AS i MATCH (n:Load {id: i}) WHERE apoc.util.validatePredicate(n.held, 'held', [])",
         "CALL () { MATCH (l:Load {id: $l}) RETURN fail('held') AS n UNION RETURN 1 AS n }",
-        "WITH d, 1 AS n WHERE EXISTS { (d)<--(l:Load) WHERE coalesce(l.ok, fail('bad')) }"
+        "WITH d, 1 AS n WHERE EXISTS { (d)<--(l:Load) WHERE coalesce(l.ok, fail('bad')) }",
+        "MATCH (d)<--(n:Load) WHERE CASE WHEN n.end > $x THEN 1 / 0 ELSE 1 END = 1",
+        "MATCH (d)<--(l:Load) WITH 1 % CASE WHEN l.end > $x THEN 0 ELSE 1 END AS n",
+        "MATCH (d)<--(l:Load) WITH 1 / toInteger(l.end <= $x OR l.start >= $y) AS n",
+        "MATCH (d)<--(l:Load) WITH sum(1 / toInteger(l.end <= $x)) AS n",
+        "MATCH (d)<--(l:Load) WHERE 1 / (l.day - $x) > 0 WITH count(*) AS n",
+        "MATCH (d)<--(l:Load) WHERE l.end > $x WITH date(toString(l.end)) AS e WITH count(e) AS n",
+        "MATCH (d)<--(l:Load) CALL (l) { RETURN 1 / (l.day - $x) AS e } WITH count(e) AS n",
+        "CALL (d) { MATCH (d)<--(l:Load) RETURN max(1 / (l.day - $x)) AS n }",
+        "OPTIONAL MATCH (d)<--(l:Load) WITH 1 / (l.day - $x) AS n"
       })
   void aGuardThatFailsOnPurposeForSomeRowsHasToSeeAll(String test) {
     assertThat(asSomeGuard(test)).isNotNull();

@@ -8,27 +8,31 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.ScalarFunction;
+import dev.abreast.cypher.value.Types;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Finds a query that calls {@code fail()} for a row, and could give some row once that one is
- * hidden. A call is known to be harmless only where it has the same outcome for all rows, and each
- * row of the result has passed it.
+ * Finds a query that calls {@code fail()} for a row, or divides by a written zero, and could give
+ * some row once that one is hidden. A call is known to be harmless only where it has the same
+ * outcome for all rows, and each row of the result has passed it.
  */
 final class FailingRows {
   /** The variables that have one value in all rows. */
   private final Set<Variable> fixed = new HashSet<>();
 
+  private final Checker checker;
   private boolean hasMatched;
   private boolean hasTestedMatch;
 
-  private FailingRows() {}
+  private FailingRows(Checker checker) {
+    this.checker = checker;
+  }
 
-  static boolean mayGainByHiding(Block query) {
-    var rows = new FailingRows();
-    return Parts.of(query).anyMatch(FailingRows::isFailure)
+  static boolean mayGainByHiding(Block query, Checker checker) {
+    var rows = new FailingRows(checker);
+    return Parts.of(query).anyMatch(rows::isFailure)
         && query.clauses().stream().anyMatch(rows::mayGainAt);
   }
 
@@ -75,7 +79,7 @@ final class FailingRows {
 
   private boolean failsBySomeRows(List<Expr> values) {
     List<Expr> failing =
-        values.stream().filter(each -> Parts.of(each).anyMatch(FailingRows::isFailure)).toList();
+        values.stream().filter(each -> Parts.of(each).anyMatch(this::isFailure)).toList();
     hasTestedMatch |= hasMatched && !failing.isEmpty();
     return failing.stream()
         .anyMatch(each -> hasFailingSubquery(each) || (hasMatched && !isFixed(each)));
@@ -85,18 +89,39 @@ final class FailingRows {
     return fixed.containsAll(Parts.freeVariables(value));
   }
 
-  private static boolean hasFailingSubquery(Expr value) {
+  private boolean hasFailingSubquery(Expr value) {
     return Parts.of(value)
         .anyMatch(part ->
             part instanceof Expr.Subquery subquery
-                && Parts.of(subquery.body()).anyMatch(FailingRows::isFailure));
+                && Parts.of(subquery.body()).anyMatch(this::isFailure));
   }
 
-  private static boolean fails(Clause clause) {
-    return Parts.of(List.of(clause)).anyMatch(FailingRows::isFailure);
+  private boolean fails(Clause clause) {
+    return Parts.of(List.of(clause)).anyMatch(this::isFailure);
   }
 
-  private static boolean isFailure(Expr part) {
-    return part instanceof Expr.Call call && call.function() == ScalarFunction.FAIL;
+  private boolean isFailure(Expr part) {
+    return switch (part) {
+      case Expr.Call call -> call.function() == ScalarFunction.FAIL;
+      case Expr.Binary(var operator, _, Expr divisor) ->
+          (operator == BinaryOperator.DIVIDE || operator == BinaryOperator.MODULO)
+              && namesZero(divisor);
+      default -> false;
+    };
+  }
+
+  /** Whether the text itself makes a value zero, for all rows or for some. */
+  private boolean namesZero(Expr value) {
+    return switch (value) {
+      case Expr.Case choice ->
+          namesZero(choice.otherwise())
+              || choice.branches().stream().anyMatch(branch -> namesZero(branch.result()));
+      case Expr.Call(var function, var arguments) ->
+          function == ScalarFunction.TO_INTEGER
+              && checker.typing.of(arguments.getFirst()).isAmong(Types.BOOLEAN);
+      default ->
+          checker.parameters.isConstant(value)
+              && Long.valueOf(0).equals(checker.parameters.valueOf(value));
+    };
   }
 }

@@ -27,6 +27,31 @@ final class FewerRows {
         .anyMatch(clause -> mayDropAll(clause) || mayFail(clause, typing));
   }
 
+  /**
+   * Whether they may fail on the way to a total that has a row even if nothing is found. Until that
+   * total, to fail is the only test that they can make.
+   */
+  static boolean mayGainByFailing(List<Clause> clauses, Typing typing) {
+    boolean hasFallible = false;
+    for (Clause clause : clauses) {
+      hasFallible |=
+          switch (clause) {
+            case Clause.Match match ->
+                match.conditions().stream().anyMatch(typing::mayFail)
+                    || match.hops().stream()
+                        .anyMatch(hop -> hop.search() != null && typing.mayFail(hop.search()));
+            case Clause.Filter filter -> filter.conditions().stream().anyMatch(typing::mayFail);
+            case Clause.Let _ -> mayFail(clause, typing);
+            case Clause.Unwind _, Clause.Apply _, Clause.Union _ -> true;
+            case Clause.Aggregate _, Clause.Slice _ -> false;
+          };
+      if (hasFallible && clause instanceof Clause.Aggregate total && total.keys().isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static boolean mayFail(Clause clause, Typing typing) {
     return clause instanceof Clause.Let let
         && !let.bindings().stream().allMatch(each -> typing.neverFails(each.value()));
