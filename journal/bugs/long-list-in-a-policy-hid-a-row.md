@@ -10,10 +10,11 @@ Under `$auth.sub IN [(this)-[:SHARED]->(r:Reader) | r.key]`, one document's list
 A policy that fails for a row hides it, and that included the failure of a value that is too large. But only some plans build the list.
 
 ## Fix
-In a read or a view, that failure now refuses the query with `too_expensive`, as it does outside a policy. A commit's statement still takes such a row for hidden.
+In a read or a view, that failure now refuses the query with `too_expensive`, as it does outside a policy. So it does in a commit's statement or guard.
+There a long list had always met the limit on steps first, which gives the same code, but a list that is nested too deeply hid its row.
 
 ## Test
-`LongValuesTest.aPolicyWhoseListIsTooLargeHidesNoRowInSilence`.
+`LongValuesTest.aPolicyWhoseListIsTooLargeHidesNoRowInSilence` and `LargePolicyValuesTest`.
 
 ## Cost
 The refusal tells that some row has such a list, as the limit on work would.

@@ -1,5 +1,7 @@
 package dev.abreast.cypher.value;
 
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,16 @@ public final class Bounds {
   /** The same, by the error's message. */
   public static boolean saysTooLarge(@Nullable String message) {
     return Objects.equals(message, tooLarge().getMessage());
+  }
+
+  /**
+   * For the error of a policy, which otherwise hides its row. Whether a value that is too large is
+   * built depends on the plan, so that error refuses the query instead.
+   */
+  public static void refuseIfTooLarge(QueryError error) {
+    if (isTooLarge(error)) {
+      throw new AbreastException(ErrorCode.TOO_EXPENSIVE, error.failure().message());
+    }
   }
 
   static QueryError tooLarge() {

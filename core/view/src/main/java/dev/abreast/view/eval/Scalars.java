@@ -12,8 +12,6 @@ import dev.abreast.cypher.value.Regex;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.SearchableList;
 import dev.abreast.graph.Name;
-import dev.abreast.model.AbreastException;
-import dev.abreast.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -95,18 +93,13 @@ public final class Scalars {
     return frame -> frame.memo().valueOf(scalar, readsClock ? frame.clockMillis() : 0, frame);
   }
 
-  /**
-   * A test that rejects a row for which it fails. Whether a value that is too large is built
-   * depends on the plan, so that failure refuses the query instead.
-   */
+  /** A test that rejects a row for which it fails, unless by a value that is too large. */
   public static Scalar permission(Scalar test) {
     return frame -> {
       try {
         return Logic.truth(test.eval(frame));
       } catch (QueryError error) {
-        if (Bounds.isTooLarge(error)) {
-          throw new AbreastException(ErrorCode.TOO_EXPENSIVE, error.failure().message());
-        }
+        Bounds.refuseIfTooLarge(error);
         return false;
       }
     };
