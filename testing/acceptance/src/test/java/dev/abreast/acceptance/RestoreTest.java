@@ -30,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -123,11 +124,7 @@ class RestoreTest extends InShell implements Http {
         Client client = Client.connect("http://" + at(0))) {
       saved.apply(0, List.of(CommitCodec.defining(GUARDED, false)));
       for (String label : List.of("A", "B")) {
-        String text = "CREATE CONSTRAINT %s FOR (v:%<s) REQUIRE v.n IS NOT NULL".formatted(label);
-        Constraint rule = ConstraintStatement.parse(text).constraint();
-        saved.apply(0, List.of(new ConstraintCommand.Try(rule).asCommit(Commit.of())));
-        var add = new ConstraintCommand.Add(label, rule, false, saved.revision(), "");
-        saved.apply(0, List.of(add.asCommit(Commit.of())));
+        constrain(saved, label, "FOR (v:%s) REQUIRE v.n IS NOT NULL".formatted(label));
       }
       VertexId offender = new VertexId("A", 1);
       onDefinitions = _ -> client.commit(Commit.of(new Change.Put(offender, Update.NONE))).join();
@@ -139,6 +136,35 @@ class RestoreTest extends InShell implements Http {
       restore(saved, client, "saved");
       assertThat(rows(client, "SHOW CONSTRAINTS")).hasSize(2);
       assertThat(rows(client, "MATCH (v) RETURN v.id")).hasToString("[[1]]");
+    }
+  }
+
+  @Test
+  void aConditionThatTheBackupBreaksIsLeftOutAndNamed() throws Exception {
+    shell.cluster(port, "--voters", 1);
+    onDefinitions = _ -> {};
+    try (Graph saved = new Graph();
+        Client client = Client.connect("http://" + at(0))) {
+      var offender = new Member("CREATE (:Load {id: 1, tons: -1})");
+      saved.apply(0, Commit.of(new Change.Cypher(offender)));
+      constrain(saved, "heavy", "FOR (l:Load) REQUIRE l.tons > 0");
+      constrain(saved, "light", "FOR (l:Load) REQUIRE l.tons < 40");
+      List<String> lines = new CopyOnWriteArrayList<>();
+      Restore restore = new Restore(saved, client, this, lines::add);
+
+      restore.load("saved", _ -> {});
+
+      assertThat(restore.leftOut()).isOne();
+      assertThat(rows(client, "MATCH (l:Load) RETURN l.tons")).hasToString("[[-1]]");
+      assertThat(rows(client, "SHOW CONSTRAINTS")).singleElement().asString().contains("light");
+      List<String> omitted = lines.stream().filter(line -> line.startsWith("Left out")).toList();
+      assertThat(omitted).singleElement().asString().contains("heavy");
+
+      String advised = omitted.getFirst().replaceFirst(".*then run: ", "");
+      for (String text : List.of("MATCH (l:Load) SET l.tons = 1", advised)) {
+        client.commit(Commit.of(new Change.Cypher(new Member(text)))).join();
+      }
+      assertThat(rows(client, "SHOW CONSTRAINTS")).hasSize(2);
     }
   }
 
@@ -172,6 +198,15 @@ class RestoreTest extends InShell implements Http {
     Files.createFile(mark);
     assertThat(shell.abreast("restore", "misspelt", "--data=voter").exitCode()).isNotZero();
     assertThat(mark).exists();
+  }
+
+  /** Adds a constraint without checking the stored data. */
+  private static void constrain(Graph graph, String name, String demand) {
+    String text = "CREATE CONSTRAINT %s %s".formatted(name, demand);
+    Constraint rule = ConstraintStatement.parse(text).constraint();
+    graph.apply(0, List.of(new ConstraintCommand.Try(rule).asCommit(Commit.of())));
+    var add = new ConstraintCommand.Add(name, rule, false, graph.revision(), "");
+    graph.apply(0, List.of(add.asCommit(Commit.of())));
   }
 
   private static Graph docs() {
