@@ -1,6 +1,6 @@
 // An unmarked guard needs a visible shift, and divides by zero for one with the same start. Another carrier's shift is hidden from it, so a truck is booked twice.
 // Right: `define` refuses the guard, or the second booking is refused. CONTROL=1 marks the guard.
-const { CONTROL, log, read, run, securedCluster, signIn, tryToDefine } = require("../lib");
+const { CONTROL, define, log, read, run, securedCluster, signIn } = require("../lib");
 
 run(async () => {
   const [node] = await securedCluster();
@@ -8,7 +8,7 @@ run(async () => {
   const writer = await signIn(node, "admin");
   await writer.ask({ op: "commit", do: [{ cypher: `CREATE ${shifts}` }] });
   const some = "MATCH (s:Shift) RETURN 1 / (s.start - $start)";
-  const refusal = await tryToDefine(node, {
+  const refusal = await define(node, {
     shifts: { label: "Shift", visible: "this.carrier = $auth.carrier" },
     book: {
       console: true,
@@ -16,8 +16,9 @@ run(async () => {
       if: [CONTROL ? { some, sees: "all" } : { some }],
       do: [{ cypher: "CREATE (:Shift {start: $start, carrier: $auth.carrier})" }],
     },
-  });
-  if (refusal.code) return refusal.message.includes("hides a row");
+  }).catch((error) => error);
+  if (refusal?.message.includes("hides a row")) return true;
+  if (refusal) throw refusal;
   const bob = await signIn(node, "console", "bob", { carrier: "acme" });
   log(await bob.call("book", { start: 8 }));
   const [[booked]] = (await read(node, "MATCH (s:Shift {start: 8}) RETURN count(s)")).rows;
