@@ -48,6 +48,12 @@ final class RandomRightsTest {
   private static final Node BELOW = new Node("Team", "below");
   private static final Node OWN = new Node("Team", "own");
   private static final Node FRESH = new Node("Team", "fresh");
+  private static final Node FILED = new Node("Doc", "filed");
+
+  /** Every team and document has the caller's tenant, which singles out none of them. */
+  private static final String TENANT = "acme";
+
+  private static final Map<String, Object> OF_TENANT = Map.of("org", TENANT);
 
   private static final String ME = "(:User {id: $auth.sub})";
   private static final String SELF = "this.id = $auth.sub";
@@ -87,7 +93,10 @@ final class RandomRightsTest {
               when(
                   "startNode(this).id = $auth.sub AND EXISTS { MATCH (u)-[:MEMBER]->()<-[:UNDER*0..2]-(t)"
                       + " WHERE u = startNode(this) AND t = endNode(this) }",
-                  (it, all) -> it.link().from().equals(EVE) && rules(it.link().to(), all))),
+                  (it, all) -> it.link().from().equals(EVE) && rules(it.link().to(), all)),
+              when(
+                  "EXISTS { MATCH (:User {id: $auth.sub + ''})-[:MEMBER]->(t:Team {org: $auth.org}) WHERE t = endNode(this) }",
+                  (it, all) -> isMember(it.link().to(), all))),
           "UNDER",
           List.of(
               when(
@@ -96,7 +105,11 @@ final class RandomRightsTest {
               when(
                   "EXISTS { MATCH (t)-[:UNDER*0..2]->()<-[:MEMBER]-%s WHERE t = endNode(this) }"
                       .formatted(ME),
-                  (it, all) -> rules(it.link().to(), all))),
+                  (it, all) -> rules(it.link().to(), all)),
+              when(
+                  "EXISTS { MATCH (u:User {id: $auth.sub})-[:MEMBER]->()<-[:UNDER*0..2]-(t) WHERE t = endNode(this)"
+                      + " MATCH (u)-[:MEMBER]->()<-[:UNDER*0..2]-(s {org: $auth.org}) WHERE s = startNode(this) }",
+                  (it, all) -> rules(it.link().from(), all) && rules(it.link().to(), all))),
           "Doc",
           List.of(
               when("(this)-[:IN]->(:Team)<-[:MEMBER]-" + ME, RandomRightsTest::isInOwnTeam),
@@ -108,7 +121,15 @@ final class RandomRightsTest {
           "IN",
           List.of(
               when("startNode(this).id <> 'x'", (_, _) -> true),
-              when(memberOf("endNode(this)"), (it, all) -> isMember(it.link().to(), all))),
+              when(memberOf("endNode(this)"), (it, all) -> isMember(it.link().to(), all)),
+              when(
+                  "EXISTS { MATCH (d)-[:IN]->(:Team)<-[:MEMBER]-%s WHERE d = startNode(this) } AND %s"
+                      .formatted(ME, memberOf("endNode(this)")),
+                  RandomRightsTest::ownsBothEnds),
+              when(
+                  "EXISTS { MATCH (u:User {id: $auth.sub})-[:MEMBER]->(t:Team) WHERE t = endNode(this)"
+                      + " MATCH (u)-[:MEMBER]->(:Team)<-[:IN]-(d:Doc {org: $auth.org}) WHERE d = startNode(this) }",
+                  RandomRightsTest::ownsBothEnds)),
           "Pass",
           List.of(
               when(
@@ -162,6 +183,10 @@ final class RandomRightsTest {
     return targets(doc.node(), "IN", all).anyMatch(team -> isMember(team, all));
   }
 
+  private static boolean ownsBothEnds(Item filing, World all) {
+    return isInOwnTeam(all.get(filing.link().from()), all) && isMember(filing.link().to(), all);
+  }
+
   private static Item named(String label, Item by, World all) {
     return all.get(new Node(label, (String) by.values().get("by")));
   }
@@ -206,10 +231,11 @@ final class RandomRightsTest {
             boolean isType = Character.isUpperCase(name.charAt(1));
             policies.add(new Definition.Policy(isType, name, "true", condition.text()));
           });
-      oracle = new RightsOracle(conditions, RandomRightsTest::isMember);
+      oracle = new RightsOracle(conditions, RandomRightsTest::rules);
       check =
           new Change.Cypher(
-              requireNonNull(Policies.among(policies).writeRules()).check(_ -> CALLER));
+              requireNonNull(Policies.among(policies).writeRules())
+                  .check(claim -> claim.equals("auth.org") ? TENANT : CALLER));
     }
 
     void play() {
@@ -242,7 +268,8 @@ final class RandomRightsTest {
 
     private World nextStart() {
       Map<Part, Map<String, Object>> items = new HashMap<>();
-      Stream.of(ANN, THEIRS, BELOW, OWN, new Link(BELOW, "UNDER", THEIRS))
+      Stream.of(THEIRS, BELOW, OWN, FILED).forEach(key -> items.put(key, OF_TENANT));
+      Stream.of(ANN, new Link(BELOW, "UNDER", THEIRS), new Link(FILED, "IN", THEIRS))
           .forEach(key -> items.put(key, Map.of()));
       items.put(new Link(ANN, "MEMBER", THEIRS), Map.of("by", "ann"));
       if (random.nextInt(3) > 0) {
@@ -262,7 +289,7 @@ final class RandomRightsTest {
           case 0 -> items.put(user, nextRole());
           case 1, 2, 3 -> link(items, new Link(user, "MEMBER", team));
           case 4 -> link(items, new Link(team, "UNDER", nextTeam()));
-          case 5 -> link(items, new Link(new Node("Doc", "1"), "IN", team));
+          case 5 -> link(items, new Link(pick(List.of(FILED, new Node("Doc", "1"))), "IN", team));
           case 6 -> items.remove(new Link(EVE, "MEMBER", team));
           default -> {
             Map<String, Object> grant = nextGrant();
@@ -278,8 +305,8 @@ final class RandomRightsTest {
     }
 
     private void link(Map<Part, Map<String, Object>> items, Link link) {
-      items.putIfAbsent(link.from(), Map.of());
-      items.putIfAbsent(link.to(), Map.of());
+      items.putIfAbsent(link.from(), link.type().equals("MEMBER") ? Map.of() : OF_TENANT);
+      items.putIfAbsent(link.to(), OF_TENANT);
       items.put(link, link.type().equals("MEMBER") ? Map.of("by", CALLER) : Map.of());
     }
 

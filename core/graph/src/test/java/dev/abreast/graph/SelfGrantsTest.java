@@ -61,6 +61,46 @@ final class SelfGrantsTest {
         "MATCH (t:Team) CREATE (:User {id: 'eve', mail: 'eve'})-[:IN]->(t)", "grant itself");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH (u)-[:IN]->(:Team)<-[:OF]-(d:Doc) WHERE d = startNode(this)",
+        "MATCH (u)-[:IN]->(:Team)<-[:OF]-(d:Doc {by: $auth.sub}) WHERE d = startNode(this)",
+        "MATCH (u)-[:IN]->(other) MATCH (other)<-[:OF]-(d) WHERE d = startNode(this)",
+        "MATCH (t)<-[:OF]-(d) WHERE d = startNode(this)"
+      })
+  void aNewRowComesWithItsEdgeButAStoredOneIsNotTaken(String ownsRow) {
+    store.run("CREATE (:Doc {id: 'eve', by: 'eve'})-[:OF]->(:Team {id: 1}), (:User {id: 'eve'})");
+    String member = "EXISTS { MATCH (u:User {id: $auth.sub})-[:IN]->(t) WHERE t = endNode(this) ";
+    define(
+        label("Doc", "(this)-[:OF]->(:Team)<-[:IN]-" + ME),
+        type("IN", member + "}"),
+        type("OF", member + ownsRow + " }"));
+
+    assertRefused("MATCH (u:User), (d:Doc) CREATE (u)-[:IN]->(:Team)<-[:OF]-(d)", "grant itself");
+    assertAllowed("MATCH (u:User) CREATE (u)-[:IN]->(:Team {id: 2})<-[:OF]-(:Doc {by: 'eve'})");
+    assertAllowed("MATCH (t:Team {id: 2}) CREATE (t)<-[:OF]-(:Doc {by: 'eve'})");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id: 'u:' + $auth.sub", "mail: toUpper($auth.sub)", "name: $auth.sub"})
+  void aNewUserIsKnownByAnyTestOfAClaim(String test) {
+    store.run("CREATE (:Team {id: 'staff'})");
+    define(
+        label(
+            "Role",
+            "EXISTS { MATCH (this)<-[:HAS]-(u:User {%s}) WHERE (u)-[:HAS]->(:Role {admin: true}) }"
+                .formatted(test)),
+        type(
+            "IN",
+            "EXISTS { MATCH (u:User {%s})-[:IN]->(:Team {id: 'staff'}) WHERE u = startNode(this) }"
+                .formatted(test)));
+    String user = "CREATE (:User {id: 'u:eve', mail: 'EVE', name: 'eve'})";
+
+    assertRefused(user + "-[:HAS]->(:Role {admin: true})", "grant itself");
+    assertRefused("MATCH (t:Team) " + user + "-[:IN]->(t)", "grant itself");
+  }
+
   @Test
   void aMembershipMayBeAVertex() {
     store.run("CREATE (:User {id: 'eve'}), (:Team {id: 1})");

@@ -31,6 +31,9 @@ final class Rule {
     }
   }
 
+  /** A sign, with its condition compiled. */
+  record Sign(Program condition, String claim, boolean readsId) {}
+
   final String name;
   final boolean isOfEdges;
   final Program condition;
@@ -39,9 +42,10 @@ final class Rule {
   /** As {@link PolicyPatterns#grounded}. */
   final Program grounded;
 
-  // Most commits need neither of these, so each is compiled when it is first needed.
+  // Most commits need none of these, so each is compiled when it is first needed.
   private volatile @Nullable List<List<Program>> choices;
   private volatile @Nullable List<Tail> tails;
+  private volatile @Nullable List<Sign> signs;
 
   Rule(String name, boolean isOfEdges, String text) {
     this.name = name;
@@ -73,6 +77,18 @@ final class Rule {
               .map(tail -> new Tail(compile(tail.condition()), tail))
               .toList();
       tails = known;
+    }
+    return known;
+  }
+
+  List<Sign> signs() {
+    List<Sign> known = signs;
+    if (known == null) {
+      known =
+          PolicyTails.signsOf(condition.query, isOfEdges).stream()
+              .map(sign -> new Sign(compile(sign.condition()), sign.claim(), sign.readsId()))
+              .toList();
+      signs = known;
     }
     return known;
   }

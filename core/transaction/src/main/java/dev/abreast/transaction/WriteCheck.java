@@ -141,7 +141,7 @@ final class WriteCheck {
     reading.replaceAll((_, own) -> own.stream().filter(circular::contains).toList());
     reading.values().removeIf(List::isEmpty);
     if (!reading.isEmpty()) {
-      new WriteOrder(transaction, claims, reading).require();
+      new WriteOrder(transaction, rules, claims, reading).require();
     }
   }
 

@@ -6,6 +6,7 @@ import dev.abreast.model.Cache;
 import dev.abreast.model.Definition;
 import dev.abreast.model.Member;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -64,11 +65,15 @@ final class WriteConditions {
       }
     }
     indexed =
-        Stream.of(labels.values(), types.values(), owning)
-            .flatMap(rules -> rules.stream().map(rule -> rule.condition))
+        all()
+            .map(rule -> rule.condition)
             .filter(program -> !program.indexes.isEmpty() || !program.rivalIndexes.isEmpty())
             .distinct()
             .toList();
+  }
+
+  Stream<Rule> all() {
+    return Stream.of(labels.values(), types.values(), owning).flatMap(Collection::stream);
   }
 
   private void add(String name, boolean isOfEdges, String text) {

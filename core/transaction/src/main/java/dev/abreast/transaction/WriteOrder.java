@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * new vertex comes with its edges that have passed, and an edge with its new ends.
  *
  * <p>The one exception is a founding, such as that of a team with its first admin. An edge may
- * vouch for itself if the right is about its new end, and its other end is the caller's side.
+ * vouch for itself if the right flows to its new end from the caller, and gives the caller nothing
+ * over its other end.
  */
 final class WriteOrder {
   private static final String REASON = ", since a commit can't grant itself the right to it";
@@ -43,6 +45,7 @@ final class WriteOrder {
   private record Pending(Written after, @Nullable Written before, List<Rule> rules) {}
 
   private final Transaction transaction;
+  private final WriteConditions rules;
   private final Map<String, @Nullable Object> claims;
   private final Judge after;
 
@@ -68,9 +71,11 @@ final class WriteOrder {
   /** {@code elements} are as the commit leaves them, each with its rules that are circular. */
   WriteOrder(
       Transaction transaction,
+      WriteConditions rules,
       Map<String, @Nullable Object> claims,
       Map<Entity, List<Rule>> elements) {
     this.transaction = transaction;
+    this.rules = rules;
     this.claims = claims;
     after = new Judge(transaction, claims);
     first = transaction.data.withoutChanges(transaction.data::sketch);
@@ -92,8 +97,7 @@ final class WriteOrder {
     if (earlier != null) {
       apply(passed, earlier.replacing(later.otherLabels()));
     } else if (element instanceof Edge edge) {
-      EdgeId id = edge.id();
-      apply(passed, new Change.Unlink(new EdgePattern(id.from(), id.type(), id.to(), id.key())));
+      unlink(passed, edge.id());
     } else {
       apply(passed, new Change.Delete(((Vertex) element).id()));
     }
@@ -141,7 +145,11 @@ final class WriteOrder {
     own.stream().filter(vertex -> !has(graph, vertex.id())).forEach(vertex -> show(graph, vertex));
     return next.rules.stream()
         .allMatch(rule ->
-            holds(rule.grounded, next.after, graph, stepFrom(own, rule))
+            holds(
+                    own.isEmpty() ? rule.condition : rule.grounded,
+                    next.after,
+                    graph,
+                    stepFrom(own, rule))
                 && keepsItsReason(next, rule, graph));
   }
 
@@ -190,8 +198,12 @@ final class WriteOrder {
     }
     Edge edge = (Edge) next.after.element();
     Rule rule = next.rules.getFirst();
-    var signs = new CallerSigns(rule, claims, after.reader);
-    if (signs.namesOnly(root, other)) {
+    var signs = new CallerSigns(rule, claims, after);
+    // A claim that both ends have, such as a tenant's, singles out neither.
+    Set<String> onRoot = signs.claimsOn(root);
+    boolean isSingledOut = !signs.claimsOn(other).containsAll(onRoot);
+    boolean namesOther = signs.name(other);
+    if (isSingledOut && !namesOther && signs.name(root)) {
       return false;
     }
     Sketch graph = passed.read(transaction.data::sketch);
@@ -209,10 +221,48 @@ final class WriteOrder {
     if (!holds(rule.grounded, next.after, graph, step)) {
       return false;
     }
-    if (signs.namesOnly(other, root) || (signs.areOn(other) && !signs.areOn(root))) {
+    if (namesOther && !isSingledOut) {
       return true;
     }
-    // The right is about the root alone if it would allow the same edge from any vertex.
+    if (!isCreated(other.id()) && gains(other, edge.type(), graph)) {
+      return false;
+    }
+    // The right comes from beyond the root if the root's own claims are not enough for it.
+    var fewer = signs.only(isSingledOut ? onRoot : Set.of());
+    if (!holds(rule.grounded, next.after, graph, step, fewer)) {
+      return true;
+    }
+    return !isSingledOut
+        && (rules.all().noneMatch(each -> new CallerSigns(each, claims, after).areOn(root))
+            || holdsForStranger(next, root, other, graph, step));
+  }
+
+  /** Whether a graph makes a stored vertex the caller's, or the rows that follow it. */
+  private boolean gains(Vertex stored, String type, Sketch graph) {
+    List<String> labels = after.labelsOf(stored);
+    return rules.owning.stream()
+        .filter(rule -> rule.patterns.follows(type))
+        .flatMap(rule ->
+            Stream.concat(
+                labels.contains(rule.name) ? Stream.of(rule.condition) : Stream.empty(),
+                rule.tails().stream()
+                    .filter(it -> it.mayStartAt(labels))
+                    .map(Rule.Tail::condition)))
+        .anyMatch(each -> !holdsFor(each, stored, passed) && holdsFor(each, stored, graph));
+  }
+
+  private boolean holdsFor(Program condition, Vertex stored, Sketch graph) {
+    return read(
+        graph,
+        null,
+        claims,
+        judge -> judge.holds(condition, requireNonNull(judge.find(stored.id()))));
+  }
+
+  /** The right is about the root alone if any vertex would do in place of the other end. */
+  private boolean holdsForStranger(
+      Pending next, Vertex root, Vertex other, Sketch graph, Step step) {
+    Edge edge = (Edge) next.after.element();
     var stranger = new Vertex(0, new VertexId(other.id().label(), STRANGER));
     apply(graph, new Change.Delete(stranger.id()));
     apply(
@@ -222,12 +272,15 @@ final class WriteOrder {
         edge.to().equals(root)
             ? new Edge(edge.handle(), stranger, edge.type(), root, edge.key())
             : new Edge(edge.handle(), root, edge.type(), stranger, edge.key());
-    return holds(rule.grounded, new Written(like, next.after.properties(), List.of()), graph, step);
+    var written = new Written(like, next.after.properties(), List.of());
+    unlink(graph, edge.id());
+    apply(graph, written.replacing(List.of()));
+    return holds(next.rules.getFirst().grounded, written, graph, step);
   }
 
   /** Nothing that stands for the caller leads to what is pending, unless the test is about it. */
   private Step stepFrom(List<Vertex> own, Rule rule) {
-    var signs = new CallerSigns(rule, claims, after.reader);
+    var signs = new CallerSigns(rule, claims, after);
     return new Step(
         this::isPendingNew,
         vertex ->
@@ -238,9 +291,19 @@ final class WriteOrder {
 
   /** Tests an element with its new values. A pattern that finds it reads the graph's. */
   private boolean holds(Program condition, Written written, Sketch graph, @Nullable Step step) {
+    return holds(condition, written, graph, step, claims);
+  }
+
+  private boolean holds(
+      Program condition,
+      Written written,
+      Sketch graph,
+      @Nullable Step step,
+      Map<String, @Nullable Object> caller) {
     return read(
         graph,
         step,
+        caller,
         judge -> {
           Entity proposed = find(written.element(), judge.reader);
           if (proposed instanceof Vertex found) {
@@ -262,8 +325,12 @@ final class WriteOrder {
         });
   }
 
-  private boolean read(Sketch graph, @Nullable Step step, Function<Judge, Boolean> reads) {
-    return graph.read(() -> reads.apply(new Judge(transaction.lend(step), claims)));
+  private boolean read(
+      Sketch graph,
+      @Nullable Step step,
+      Map<String, @Nullable Object> caller,
+      Function<Judge, Boolean> reads) {
+    return graph.read(() -> reads.apply(new Judge(transaction.lend(step), caller)));
   }
 
   /** Puts a new vertex into a graph, with each edge that has passed and whose far end is there. */
@@ -332,6 +399,10 @@ final class WriteOrder {
 
   private boolean has(Sketch graph, VertexId id) {
     return graph.read(() -> transaction.data.find(id) != null);
+  }
+
+  private void unlink(Sketch graph, EdgeId id) {
+    apply(graph, new Change.Unlink(new EdgePattern(id.from(), id.type(), id.to(), id.key())));
   }
 
   private void apply(Sketch graph, Change change) {

@@ -1,5 +1,7 @@
 package dev.abreast.cypher.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.abreast.cypher.Query;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
@@ -14,9 +16,11 @@ import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -50,6 +54,9 @@ public final class PolicyPatterns {
   /** The anchors that an IN determines, as {@code t} in {@code this IN [(u)-->(t) | t]}. */
   private final Set<Variable> sought = new HashSet<>();
 
+  /** The vertices that a pattern searches for, which a later one may start from. */
+  private final Set<Variable> searched = new HashSet<>();
+
   private final CheckedQuery condition;
   private final boolean isOfEdges;
   private final Query grounded;
@@ -62,6 +69,9 @@ public final class PolicyPatterns {
         new Traversal() {
           @Override
           Clause.Match match(Clause.Match match) {
+            match.nodes().stream()
+                .filter(node -> !isAnchor(node, match))
+                .forEach(node -> searched.add(node.variable()));
             return grounded(super.match(match));
           }
         };
@@ -198,7 +208,7 @@ public final class PolicyPatterns {
   private Clause.Match grounded(Clause.Match match) {
     Set<Variable> anchors = new LinkedHashSet<>();
     for (PatternVertex node : match.nodes()) {
-      if (node.bound() || sought.contains(node.variable()) || isAnchored(node, match)) {
+      if (isAnchor(node, match)) {
         anchors.add(node.variable());
       }
       findsAnyLabel |= !node.bound() && node.label() == null;
@@ -213,6 +223,11 @@ public final class PolicyPatterns {
       if (hop.bound()) {
         anchors.addAll(List.of(hop.left(), hop.right()));
       }
+    }
+    if (isOfEdges && !searched.containsAll(anchors)) {
+      // Read backwards, from a search to an end, a pattern would let a new vertex vouch for that
+      // end.
+      anchors.removeAll(searched);
     }
     List<Expr> conditions = new ArrayList<>(match.conditions());
     Set<Variable> reached = new HashSet<>(anchors);
@@ -232,17 +247,29 @@ public final class PolicyPatterns {
     return match.with(match.nodes(), match.hops(), List.copyOf(conditions));
   }
 
+  private boolean isAnchor(PatternVertex node, Clause.Match match) {
+    return node.bound() || sought.contains(node.variable()) || isAnchored(node, match);
+  }
+
   /** Goes outwards from some vertices of a pattern, and adds to them those that it comes to. */
   private static List<Expr> testsOfHops(Clause.Match match, Set<Variable> reached) {
     List<Expr> tests = new ArrayList<>();
     List<Hop> left = new ArrayList<>(match.hops());
     left.removeIf(Hop::bound);
+    Map<Variable, List<Expr>> ways = new HashMap<>();
+    reached.forEach(anchor -> ways.put(anchor, List.of(leadsOn(anchor))));
     for (int before = -1; before != left.size(); ) {
       before = left.size();
       Set<Variable> near = Set.copyOf(reached);
       for (Hop hop : List.copyOf(left)) {
         if (near.contains(hop.left()) || near.contains(hop.right())) {
-          tests.addAll(testsOf(hop, near));
+          tests.addAll(testsOf(hop, near, ways));
+          boolean isFromLeft = near.contains(hop.left());
+          Variable far = isFromLeft ? hop.right() : hop.left();
+          List<Expr> way =
+              new ArrayList<>(requireNonNull(ways.get(isFromLeft ? hop.left() : hop.right())));
+          way.add(leadsOn(far));
+          ways.putIfAbsent(far, way);
           reached.addAll(List.of(hop.left(), hop.right()));
           left.remove(hop);
         }
@@ -252,12 +279,14 @@ public final class PolicyPatterns {
     return tests;
   }
 
-  private static List<Expr> testsOf(Hop hop, Set<Variable> near) {
+  /** {@code fromAnchor} tests each vertex on the way from an anchor to a near one. */
+  private static List<Expr> testsOf(
+      Hop hop, Set<Variable> near, Map<Variable, List<Expr>> fromAnchor) {
     List<Expr> tests = new ArrayList<>();
     List<Expr> ways = new ArrayList<>();
     for (Variable end : List.of(hop.left(), hop.right())) {
       if (near.contains(end)) {
-        ways.add(leadsOn(end));
+        ways.add(Expressions.and(requireNonNull(fromAnchor.get(end))));
       } else if (hop.length() != null) {
         tests.add(new Expr.Or(List.of(hasPassed(end), leadsOn(hop.edge()))));
       }

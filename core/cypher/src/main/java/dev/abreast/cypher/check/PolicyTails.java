@@ -10,6 +10,7 @@ import dev.abreast.cypher.ast.Hop;
 import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
+import dev.abreast.cypher.value.Entities;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,9 @@ public final class PolicyTails extends Traversal {
       Hop.Direction direction,
       boolean isWithinChain) {}
 
+  /** A test of one vertex against a claim, with its label, as a condition on that vertex. */
+  public record Sign(Query condition, String claim, boolean readsId) {}
+
   /** Some hops from a vertex to the caller, and the test of the claim there. */
   private record Way(Variable from, List<Hop> hops, Expr claim) {}
 
@@ -62,6 +67,35 @@ public final class PolicyTails extends Traversal {
     var _ = finder.block(condition.shape());
     finder.claimTests.forEach(finder::follow);
     return List.copyOf(finder.tails);
+  }
+
+  /** The tests at which the tails of any condition end. */
+  public static List<Sign> signsOf(Query condition, boolean isOfEdges) {
+    var finder = new PolicyTails((CheckedQuery) condition);
+    var _ = finder.block(condition.shape());
+    return finder.claimTests.stream().flatMap(test -> finder.signsOf(test, isOfEdges)).toList();
+  }
+
+  private Stream<Sign> signsOf(Expr test, boolean isOfEdges) {
+    Variable tested = Parts.freeVariables(test).iterator().next();
+    if (PolicyPatterns.isSubject(tested) ? isOfEdges : !isVertex(tested)) {
+      return Stream.empty();
+    }
+    int stage = condition.shape().clauses().getFirst().stage();
+    var node = new PatternVertex(tested, true, labels.get(tested));
+    Query alone = about(tested, new Clause.Match(stage, List.of(node), List.of(), List.of(test)));
+    boolean readsId = Parts.of(test).anyMatch(new Expr.Property(tested, Entities.ID)::equals);
+    return Parts.of(test)
+        .flatMap(it ->
+            Stream.ofNullable(it instanceof Expr.Parameter given ? condition.nameOf(given) : null))
+        .distinct()
+        .map(claim -> new Sign(alone, claim, readsId));
+  }
+
+  private boolean isVertex(Variable variable) {
+    return matches.stream()
+        .flatMap(match -> match.nodes().stream())
+        .anyMatch(node -> node.variable().equals(variable));
   }
 
   @Override
