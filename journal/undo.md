@@ -62,3 +62,9 @@ The cost: such a part of one single commit now stays as a conflict, and so does 
 - a deleted vertex's edges went to a newcomer with its id, since the join asked whether the vertex was absent now;
 - a second run drew other parts than the first, since it counted only what was left to do;
 - bad commits that created and deleted an element hid a later bad write to a new one with that id.
+
+A new tester, a model, then found three faults that the design had brought, and that the model of `RandomUndoTest` doesn't judge.
+
+- With good commits between the bad ones, a truck could get two loads. The rule on only edges looked at the first bad commit alone. It now also covers an end that never had two edges before any bad commit.
+- One truck that had been sent elsewhere kept its deleted depot from coming back, which is the first thing that a dispatcher would cause. Leaving out every such edge would bring a sealed document back without its seal. So it is left out only at a hub, and only if no policy can follow its type.
+- A range that missed a load's first steps opened the half-loaded graph.

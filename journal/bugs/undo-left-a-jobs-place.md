@@ -16,4 +16,4 @@ Only `--update` with no `--until` abandoned a run, and nothing abandoned an impo
 `UndoCommandTest.anUpdateStartsAfreshOnceARangeOfItIsUndone` and `anUnfinishedLoadKeepsTheGraphClosedUntilAllOfItIsUndone`.
 
 ## Cost
-If only some steps are undone, the next run of the update also changes the other rows again. The command says so.
+An undo of only some steps of an unfinished update is refused.

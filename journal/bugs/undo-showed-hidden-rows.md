@@ -16,4 +16,4 @@ It is one part with its edges, apart from those to vertices that were deleted si
 `UndoTest.aVertexStaysDeletedIfOneOfItsEdgesCannotComeBack`, `aHubComesBackAtOneRevisionThoughOneNeighbourHasGone` and `aPartThatNoRequestHoldsComesBackAtOneRevision`.
 
 ## Cost
-One edge that conflicts keeps its deleted hub from coming back.
+One edge that conflicts keeps its deleted vertex from coming back, [but for most hubs](undo-kept-a-hub-deleted.md).

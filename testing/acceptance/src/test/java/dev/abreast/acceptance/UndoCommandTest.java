@@ -2,6 +2,7 @@ package dev.abreast.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,7 +36,9 @@ class UndoCommandTest extends WithTenants {
   @Test
   void anUnfinishedLoadKeepsTheGraphClosedUntilAllOfItIsUndone() throws Exception {
     commitWith("{'put':'load-a','token':'t','closes_graph':true}", "");
-    commitWith("{'edit':'load-a','position':1}", "{'put':['Bin',5]},{'put':['Bin',6]}");
+    commitWith(
+        "{'check':'load-a','token':'t','position':0},{'edit':'load-a','position':1}",
+        "{'put':['Bin',5]},{'put':['Bin',6]}");
     long loaded = commit("");
     long changed = commit("{'put':['Bin',5],'set':{'kg':1}}");
 
@@ -46,6 +49,23 @@ class UndoCommandTest extends WithTenants {
     undo(before, loaded).result();
     assertThat(read("SHOW JOBS")).isEqualTo("[]");
     assertThat(read("MATCH (b:Bin) RETURN count(b)")).isEqualTo("[[4]]");
+  }
+
+  @Test
+  void aJobIsNotTakenForUndoneIfOnlySomeOfItsStepsAre() throws Exception {
+    for (String job : List.of("update-a", "load-a")) {
+      commitWith("{'put':'%s','token':'t','closes_graph':true}".formatted(job), "");
+      String step = "{'check':'%s','token':'t','position':%d},{'edit':'%1$s','position':1}";
+      commitWith(step.formatted(job, 0), "{'put':['Bin','%s']}".formatted(job));
+      before = commit("");
+      commitWith(step.formatted(job, 1), "{'put':['Bin','more-%s']}".formatted(job));
+
+      Shell.Program undo = undoAll();
+
+      assertThat(undo.exitCode()).isEqualTo(job.equals("load-a") ? 0 : 2);
+      assertThat(undo.err()).contains("abreast jobs --abandon");
+    }
+    assertThat(read("SHOW JOBS")).contains("update-a", "undo-of-load-a");
   }
 
   @Test

@@ -106,7 +106,7 @@ final class UndoCommand implements Callable<Integer> {
       System.out.printf("Conflicts, whose rows stay as they are: %,d%n", conflicts);
     }
     List<String> closing = bad.jobs.closingJobs(copy);
-    if (!closing.isEmpty() && conflicts == 0) {
+    if (!closing.isEmpty() && conflicts == 0 && bad.jobs.coversLoads()) {
       undo.commit(Commit.of().withJobSteps(closing.stream().map(JobStep.End::new).toList()));
     } else if (!closing.isEmpty()) {
       System.err.println(
@@ -122,6 +122,11 @@ final class UndoCommand implements Callable<Integer> {
     if (names.isEmpty()) {
       return;
     }
+    if (!jobs.partlyUndoneUpdates().isEmpty()) {
+      throw new IllegalArgumentException(
+          "these commits are only some of an unfinished update's, whose next run would then skip rows or change some twice. Choose all of them, or first give it up with: %s. Nothing was changed"
+              .formatted(Job.commandToAbandon(jobs.partlyUndoneUpdates())));
+    }
     try {
       undo.commit(jobs.abandonment(copy));
     } catch (CompletionException e) {
@@ -134,7 +139,7 @@ final class UndoCommand implements Callable<Integer> {
       throw e;
     }
     System.err.printf(
-        "The unfinished job %s %s abandoned. If you run its command again, that starts afresh, also on rows that this doesn't undo%n",
+        "The unfinished job %s %s abandoned. If you run its command again, that starts afresh%n",
         names, isDryRun ? "would be" : "is");
   }
 

@@ -42,6 +42,8 @@ final class ElementHistory {
    * @param after the same cells, as the last of them left it
    * @param overwritten those of the cells that another commit has changed since
    * @param touched all cells that another commit has changed since the first write
+   * @param wasWiped whether they deleted it after they had created it and another had changed it.
+   *     The cells are then those of the deletion
    * @param revisions of the writes, in order, also of those that have been taken back
    */
   record NetChange(
@@ -49,6 +51,7 @@ final class ElementHistory {
       Map<Cell, @Nullable Object> after,
       Set<Cell> overwritten,
       Set<Cell> touched,
+      boolean wasWiped,
       List<Long> revisions) {
     boolean creates() {
       return Boolean.FALSE.equals(before.get(Cell.EXISTENCE));
@@ -103,12 +106,20 @@ final class ElementHistory {
             new HashMap<>(),
             new HashSet<>(),
             new HashSet<>(),
+            false,
             new ArrayList<>(1));
     Set<Cell> interleaved = new HashSet<>();
+    boolean wasWiped = false;
     for (Write write : writes) {
       List<Cell> cells = range.contains(write.revision) ? write.standingCells() : List.of();
-      if (!cells.isEmpty() && net.creates() && net.deletes()) {
-        // The earlier writes have left nothing, and this one is to a new element.
+      boolean wipes =
+          cells.contains(Cell.EXISTENCE)
+              && write.edit.deletes()
+              && net.creates()
+              && !net.touched.isEmpty();
+      wasWiped |= wipes;
+      if (wipes || (!cells.isEmpty() && net.creates() && net.deletes())) {
+        // The earlier writes have left nothing that this one could be netted with.
         List.of(net.before.keySet(), net.after.keySet(), net.overwritten, net.touched, interleaved)
             .forEach(Set::clear);
       }
@@ -139,7 +150,8 @@ final class ElementHistory {
                     && Objects.equals(net.before.get(cell), net.after.get(cell))));
     net.after.keySet().retainAll(net.before.keySet());
     net.overwritten.retainAll(net.before.keySet());
-    return net;
+    return new NetChange(
+        net.before, net.after, net.overwritten, net.touched, wasWiped, net.revisions);
   }
 
   /** 1 if the writes of a range created it, -1 if they deleted it, or 0. Undos don't count. */

@@ -35,7 +35,9 @@ record Reversal(
     }
     State target = Cell.overlay(net.deletes() ? null : now, net.before());
     var reversal = new Reversal(element, now, target, writing(element, net), new ArrayList<>(0));
-    if (net.deletes() && (now != null || net.touched().contains(Cell.EXISTENCE))) {
+    if (net.wasWiped()) {
+      reversal.addConflict("was changed by another commit before it was deleted");
+    } else if (net.deletes() && (now != null || net.touched().contains(Cell.EXISTENCE))) {
       // An edge has no identity beyond its ends and its key, but an id may be a newcomer's.
       if (element instanceof EdgeId && target.equals(now)) {
         return null;

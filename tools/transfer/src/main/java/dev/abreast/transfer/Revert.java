@@ -2,12 +2,16 @@ package dev.abreast.transfer;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.abreast.cypher.syntax.Subjects;
+import dev.abreast.graph.Definitions;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Graph;
 import dev.abreast.graph.Keys;
 import dev.abreast.model.Constraint;
+import dev.abreast.model.Definition;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.VertexId;
+import dev.abreast.transfer.BadWrites.Degree;
 import dev.abreast.transfer.ElementHistory.NetChange;
 import dev.abreast.transfer.Elements.Adjacency;
 import dev.abreast.transfer.Elements.State;
@@ -25,6 +29,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>a vertex that comes back or goes, and its edges, apart from those to vertices that have
- *       been deleted since;
+ *       been deleted since, and a hub's edges that others have replaced and that no policy follows;
  *   <li>a vertex's only edge of a type and direction, what took its place, and what the same commit
  *       did to the vertex;
  *   <li>elements that pass a unique value between them.
@@ -55,9 +60,13 @@ final class Revert {
   /** The hash may join too much, which only makes a part larger. */
   private record UniqueValue(Constraint constraint, long hash) {}
 
+  /** A vertex with more edges of one type and direction is a hub. */
+  private static final int FEW_EDGES = 10;
+
   private final BadWrites writes;
   private final RevisionRange range;
   private final Elements now;
+  private final Definitions definitions;
   private final Map<Object, List<Long>> revisionsOf = new LinkedHashMap<>();
   private final Map<Object, Reversal> reversals = new HashMap<>();
 
@@ -67,23 +76,27 @@ final class Revert {
   /** The edges that the bad commits wrote, and left in place. */
   private final Set<EdgeId> edgesLeft = new HashSet<>();
 
+  /** The only edges of their ends that can't come back, since those ends have others by now. */
+  private final Set<Object> superseded = new HashSet<>();
+
   private final Map<Adjacency, List<EdgeId>> edgesAt = new LinkedHashMap<>();
 
   /** A union-find forest of elements, adjacencies and unique values. */
   private final Map<Object, Object> parents = new HashMap<>();
 
-  private Revert(BadWrites writes, RevisionRange range, Elements now) {
+  private Revert(BadWrites writes, RevisionRange range, Graph copy) {
     this.writes = writes;
     this.range = range;
-    this.now = now;
+    now = new Elements(copy.pinNewest());
+    definitions = copy.definitions();
   }
 
   /** The parts that take back the writes of a range to some elements, in the newest revision. */
   static List<Part> of(
       BadWrites writes, Collection<Object> elements, RevisionRange range, Graph copy) {
-    Revert revert = new Revert(writes, range, new Elements(copy.pinNewest()));
+    Revert revert = new Revert(writes, range, copy);
     elements.forEach(element -> revert.add(element, writes.netChangeOf(element, range)));
-    revert.edgesAt.forEach(revert::joinAt);
+    revert.joinEdges();
     Collection<Constraint> constraints = copy.definitions().constraints().values();
     for (Reversal reversal : revert.reversals.values()) {
       revert.requireNoLaterEdge(reversal);
@@ -125,27 +138,53 @@ final class Revert {
     }
   }
 
-  private void joinAt(Adjacency end, List<EdgeId> edges) {
-    Reversal vertex = reversals.get(end.vertex());
-    if (vertex == null || !comeOrGo.contains(end.vertex())) {
-      joinOnlyEdge(end, edges);
-      return;
-    }
-    edges.forEach(edge -> join(edge, end.vertex()));
+  private void joinEdges() {
+    edgesAt.forEach((end, edges) -> {
+      if (stays(end.vertex())) {
+        joinOnlyEdge(end, edges);
+      }
+    });
+    edgesAt.forEach((end, edges) -> {
+      if (!stays(end.vertex())) {
+        joinWithEnd(end, edges);
+      }
+    });
+  }
+
+  private boolean stays(VertexId vertex) {
+    return !reversals.containsKey(vertex) || !comeOrGo.contains(vertex);
+  }
+
+  private void joinWithEnd(Adjacency end, List<EdgeId> edges) {
+    Reversal vertex = requireNonNull(reversals.get(end.vertex()));
+    boolean mayLeaveEdges = vertex.restores() && edges.size() > FEW_EDGES && !bearsOnRights(end);
+    edges.stream()
+        .filter(edge -> !(mayLeaveEdges && superseded.contains(edge)))
+        .forEach(edge -> join(edge, end.vertex()));
     if (vertex.removes() && !select(edges, Reversal::restores).isEmpty()) {
       vertex.addConflict("has had an edge of another commit");
     }
   }
 
+  /** Whether a policy may follow such edges, so that the lack of one could show a hidden row. */
+  private boolean bearsOnRights(Adjacency end) {
+    return definitions.all().values().stream()
+        .filter(Definition.Policy.class::isInstance)
+        .map(Definition.Policy.class::cast)
+        .flatMap(policy -> Stream.of(policy.visible(), policy.writeCondition()))
+        .map(condition -> Subjects.of("WITH 1 AS one WHERE " + condition + "\nRETURN one", false))
+        .anyMatch(read -> read.hasAnyType() || read.types().contains(end.type()));
+  }
+
   private void joinOnlyEdge(Adjacency end, List<EdgeId> edges) {
-    LongSummaryStatistics written = revisions(edges).summaryStatistics();
-    int before = writes.degreeOf(end, written.getMin()).before();
-    int after = writes.degreeOf(end, written.getMax()).after();
     // This goes by the bad commits alone, so that a second run finds the same parts.
+    List<Degree> degrees =
+        revisions(edges).sorted().distinct().mapToObj(at -> writes.degreeOf(end, at)).toList();
     long deleted = edges.stream().filter(edge -> writes.countChangeOf(edge, range) < 0).count();
-    long created = edges.stream().filter(edge -> writes.countChangeOf(edge, range) > 0).count();
-    boolean isReplaced = before == 1 && deleted == 1;
-    boolean isSingle = before <= 1 && after <= 1 && deleted <= 1 && created <= 1;
+    boolean isReplaced = degrees.getFirst().before() == 1 && deleted == 1;
+    boolean isSingle =
+        degrees.stream().allMatch(degree -> degree.before() <= 1)
+            && (degrees.getLast().after() <= 1 || deleted > 0);
     if (!isReplaced && !isSingle) {
       return;
     }
@@ -154,9 +193,11 @@ final class Revert {
     if (revisions(edges).anyMatch(at -> Collections.binarySearch(ofVertex, at) >= 0)) {
       join(end, end.vertex());
     }
-    Set<EdgeId> left = edges.stream().filter(edgesLeft::contains).collect(Collectors.toSet());
     List<Reversal> restored = select(edges, Reversal::restores);
-    if (isReplaced && !restored.isEmpty() && !now.edges(end, left.size() + 1).equals(left)) {
+    Set<EdgeId> left = edges.stream().filter(edgesLeft::contains).collect(Collectors.toSet());
+    boolean isCrowded = restored.size() + left.size() > 1 + select(edges, Reversal::removes).size();
+    if (!restored.isEmpty() && (isCrowded || !now.edges(end, left.size() + 1).equals(left))) {
+      restored.forEach(edge -> superseded.add(edge.element()));
       restored
           .getFirst()
           .conflicts()

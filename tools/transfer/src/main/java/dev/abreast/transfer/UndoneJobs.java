@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -30,8 +31,20 @@ public final class UndoneJobs {
   /** The vertices in which updates of releases before 0.12.0 keep their places, by job. */
   private final Map<String, VertexId> bookmarks = new HashMap<>();
 
+  /** The jobs of which every step that changed the graph is undone. */
+  private final Set<String> whole = new HashSet<>();
+
   /** Takes every revision in turn, from the first bad one on. */
   public void add(Graph graph, long revision, List<JobStep> steps, boolean isUndone) {
+    for (JobStep step : steps) {
+      if (step instanceof JobStep.Check(String name, _, Long position)
+          && Objects.equals(position, 0L)) {
+        whole.add(name);
+      }
+      if (!isUndone && whole.contains(step.name()) && !graph.effectsOf(revision).isEmpty()) {
+        whole.remove(step.name());
+      }
+    }
     if (isUndone) {
       addUndone(graph, revision, steps);
     }
@@ -68,6 +81,7 @@ public final class UndoneJobs {
       if (change instanceof Change.Put(VertexId id, _) && id.label().equals(UpdateBookmark.LABEL)) {
         String name = UpdateJob.nameOf(id.id().toString());
         bookmarks.put(name, id);
+        whole.add(name);
         addUndone(name);
       }
     }
@@ -85,6 +99,21 @@ public final class UndoneJobs {
   /** Their names, as of the last revision. */
   public List<String> unfinished() {
     return List.copyOf(unfinished);
+  }
+
+  /**
+   * The unfinished updates whose next run would skip rows or change some twice, whatever is done.
+   */
+  public List<String> partlyUndoneUpdates() {
+    return unfinished.stream()
+        .filter(name -> name.startsWith(UpdateJob.PREFIX) && !whole.contains(name))
+        .toList();
+  }
+
+  /** Whether the undo takes back all that its loads have stored. */
+  public boolean coversLoads() {
+    return undone.stream()
+        .allMatch(name -> whole.contains(name) || name.startsWith(UpdateJob.PREFIX));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.abreast.transfer;
 
 import dev.abreast.cypher.ConstraintStatement;
+import dev.abreast.graph.CommitCodec;
 import dev.abreast.graph.Cursor;
 import dev.abreast.graph.Direction;
 import dev.abreast.graph.Graph;
@@ -10,6 +11,7 @@ import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.Definition;
 import dev.abreast.model.Failure;
 import dev.abreast.model.JobStep;
 import dev.abreast.model.Member;
@@ -40,7 +42,7 @@ final class UndoScene implements AutoCloseable {
   int mostChanges = Undo.MOST_CHANGES;
   int commitsUntilKill = Integer.MAX_VALUE;
 
-  private final List<Consumer<LocalGraph>> log = new ArrayList<>();
+  private final List<Consumer<Graph>> log = new ArrayList<>();
   private final Map<Long, List<JobStep>> steps = new HashMap<>();
   private int archivedEntries = Integer.MAX_VALUE;
 
@@ -50,7 +52,13 @@ final class UndoScene implements AutoCloseable {
     if (new LocalGraph(cluster).adopt(add) != null) {
       throw new AssertionError("the data break " + statement);
     }
-    log.add(copy -> copy.adopt(add));
+    log.add(copy -> new LocalGraph(copy).adopt(add));
+  }
+
+  void define(Map<String, Definition> names) {
+    byte[] commit = CommitCodec.defining(names, false);
+    cluster.apply(0, List.of(commit));
+    log.add(copy -> copy.apply(0, List.of(commit)));
   }
 
   /** Returns null if it has applied. */
@@ -59,7 +67,7 @@ final class UndoScene implements AutoCloseable {
       case Failure failure -> failure;
       case Committed done -> {
         steps.put(done.revision(), commit.jobSteps());
-        log.add(copy -> copy.apply(commit));
+        log.add(copy -> new LocalGraph(copy).apply(commit));
         yield null;
       }
     };
@@ -93,7 +101,7 @@ final class UndoScene implements AutoCloseable {
   void undo(Set<Long> revisions) {
     conflicts.clear();
     try (Graph copy = new Graph()) {
-      log.stream().limit(archivedEntries).forEach(entry -> entry.accept(new LocalGraph(copy)));
+      log.stream().limit(archivedEntries).forEach(entry -> entry.accept(copy));
       archivedEntries = Integer.MAX_VALUE;
       BadWrites writes = new BadWrites();
       for (long revision = 1; revision <= copy.revision(); revision++) {

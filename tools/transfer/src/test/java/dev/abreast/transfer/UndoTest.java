@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
+import dev.abreast.model.Definition;
 import dev.abreast.model.EdgeId;
 import dev.abreast.model.EdgePattern;
 import dev.abreast.model.Update;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UndoTest {
   private static final String LOADS =
@@ -41,6 +44,53 @@ class UndoTest {
     assertThat(scene.content()).containsKey(on(2, 2)).doesNotContainKey(on(1, 1));
     assertThat(scene.content().get(load(1))).containsEntry("status", "off");
     assertThat(scene.content().get(load(2))).containsEntry("status", "open").containsKey("kg");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void goodCommitsBetweenBadOnesGetNoTruckBookedTwice(boolean beginsEmpty) {
+    scene.good("CREATE (:Truck {id: 1}), (:Load {id: 1}), (:Load {id: 2}), (:Load {id: 3})");
+    Change off = new Change.Unlink(new EdgePattern(null, "ON", truck(1)));
+    if (beginsEmpty) {
+      scene.bad(Commit.of(link(on(3, 1))));
+    }
+    scene.good(Commit.of(off, link(on(1, 1))));
+    scene.bad(Commit.of(off));
+    scene.good(Commit.of(link(on(2, 1))));
+    if (!beginsEmpty) {
+      scene.bad(Commit.of(off));
+    }
+
+    scene.undo();
+
+    assertOneConflict("[\"Truck\",1] has had its ON edge");
+    assertThat(scene.cluster.stats().edges()).isLessThan(2);
+  }
+
+  @Test
+  void aGoodWriteToARowThatBadCommitsMadeAndDeletedIsAConflict() {
+    scene.bad("CREATE (:Load {id: 1})");
+    scene.good("MATCH (l:Load) SET l.note = 'paid'");
+    scene.bad("MATCH (l:Load) DELETE l");
+
+    scene.undo();
+
+    assertOneConflict("\"note\":\"paid\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "NOT (this)<-[:ON]-()", "NOT EXISTS { (this)--() }"})
+  void aHubComesBackWithoutAReplacedEdgeUnlessAPolicyFollowsThat(String visible) {
+    scene.define(Map.of("trucks", new Definition.Policy(false, "Truck", visible)));
+    scene.good("CREATE (:Truck {id: 1}), (:Truck {id: 2})");
+    scene.good(each(50, n -> List.of(put(load(n), "kg", 1L), link(on(n, 1)))));
+    scene.bad(Commit.of(new Change.Delete(truck(1))));
+    scene.good(Commit.of(link(on(7, 2))));
+
+    scene.undo();
+
+    assertOneConflict("[\"Load\",7] has had its ON edge");
+    assertThat(scene.cluster.stats().edges()).isEqualTo(visible.equals("true") ? 50 : 1);
   }
 
   @Test
