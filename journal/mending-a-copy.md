@@ -9,10 +9,10 @@
 The copy reads its snapshot twice. The first reading notes a hash of each vertex and edge. Then it deletes the vertices, and the follower's edges with no key, that are not among those.
 The second reading writes every row, and sets to null each property of an earlier copy that the row lacks.
 
-What is the follower's follows from the old mapping, and from the facts that say which table each foreign key led to. If that table has been dropped or renamed, edges of that type to any copied label count.
+What is the follower's follows from the old mapping, and from the facts that say which table each foreign key led to. If that table has been dropped, edges of that type to any copied label count.
 A claim replaces the mapping in the job, so it also stores this *footprint*. Otherwise an interrupted attempt would make the next one forget a column that was left out.
 
-Before the claim it refuses four cases, unless it has `--delete-own-data`: a label that it never had, more vertices than the table had rows, the user's data under a label that goes, and a new column with the name of the user's property.
+Before the claim it refuses four cases, unless it has `--delete-own-data`: a label that it never had, more vertices than the table had rows, the user's data under a label or on a kind of edge that goes, and a new column with the name of the user's property.
 
 These options were reasoned, and not built.
 

@@ -92,6 +92,43 @@ final class FollowRecopyTest extends WithDatabase {
   }
 
   @Test
+  void theUsersDataAtEdgesGoesOnlyOnRequest() throws Exception {
+    database.execute("ALTER TABLE docks RENAME TO stations");
+    expectStop(follow("--recopy"), "VISITS from bikes to docks have your own property note");
+    write("MATCH (t:Ticket), (d:docks {id: 1}) CREATE (t)-[:DOCK]->(d)");
+    expectStop(follow("--recopy"), "lacks the label docks");
+    database.execute("ALTER TABLE stations RENAME TO docks; ALTER TABLE visits RENAME TO stays");
+    expectStop(follow("--recopy"), "note, which a new copy would delete");
+    database.execute("ALTER TABLE stays RENAME TO visits; ALTER TABLE visits ADD note text");
+    expectStop(follow("--recopy"), "note, which a new copy would overwrite");
+    database.execute("ALTER TABLE bikes ADD note text");
+
+    follow("--recopy", "--delete-own-data").awaitOutput("Following");
+
+    assertThat(rows("MATCH (b:bikes)-[v:VISITS]->(:docks {id: 1}) RETURN b.note, v.note"))
+        .hasToString("[[null, null]]");
+  }
+
+  @Test
+  void edgesToATableWhoseNameAnotherHasTakenGo() throws Exception {
+    database.execute("DROP TABLE visits; CREATE TABLE docks_old (id int PRIMARY KEY)");
+    Program follower = follow("--recopy", "--delete-own-data").awaitOutput("Following");
+    follower.process().destroyForcibly().waitFor();
+    database.execute(
+        """
+        DROP TABLE docks_old; ALTER TABLE docks RENAME TO docks_old;
+        CREATE TABLE docks (id int PRIMARY KEY); INSERT INTO docks VALUES (1), (2), (3);
+        ALTER TABLE bikes DROP CONSTRAINT bikes_dock_id_fkey, ADD FOREIGN KEY (dock_id) REFERENCES docks;
+        UPDATE bikes SET dock_id = 2\
+        """);
+
+    follow("--recopy").awaitOutput("Following");
+
+    assertThat(rows("MATCH (b:bikes)-[:DOCK]->(d:docks) RETURN b.id, d.id"))
+        .hasToString("[[7, 2], [8, 2]]");
+  }
+
+  @Test
   void theOptionIsSpentByOneCopy() throws Exception {
     Program follower = follow("--recopy").awaitOutput("Following");
     write("MATCH (f:AbreastFollower) DELETE f");

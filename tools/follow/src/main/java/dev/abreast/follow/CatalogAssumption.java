@@ -4,6 +4,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Something in PostgreSQL's catalog that a copy relies on, and whose change the stream would not
@@ -146,6 +148,15 @@ record CatalogAssumption(
     return Postgres.query(connection, FACTS, reader, publication).stream()
         .filter(fact -> fact.isUsedBy(mapping))
         .toList();
+  }
+
+  /** The oid of each table that is in a publication, by the detail of its {@link Kind#TABLE}. */
+  static Map<String, Long> publishedTables(Connection connection) throws SQLException {
+    Postgres.RowReader<Map.Entry<String, Long>> reader =
+        row -> Map.entry(row.getString(1), row.getLong(2));
+    return Postgres.query(connection, "SELECT oid, prrelid FROM pg_publication_rel", reader)
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   private boolean isUsedBy(Mapping mapping) {

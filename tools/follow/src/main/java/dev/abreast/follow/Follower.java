@@ -263,7 +263,7 @@ public final class Follower {
     requireUnshared(mapping.labels(), Bookmark::wantedLabels);
     List<String> owned = old != null ? giveUpShared(old.labels()) : unshared(last);
     Footprint earlier =
-        last == null ? Footprint.NONE : Footprint.of(last, job, catalog).within(owned);
+        last == null ? Footprint.NONE : Footprint.of(last, job, reading).within(owned);
     Footprint next = Footprint.of(schema.tables.values());
     if (old == null && !mustRecopy) {
       requireUnused(slot);
@@ -326,7 +326,7 @@ public final class Follower {
       }
       List<CatalogAssumption> facts = CatalogAssumption.read(reading, slot.name, mapping);
       List<String> departed = departures.takeChange().orElse(List.of());
-      Leftovers leftovers = new Leftovers(graph, earlier, written);
+      Leftovers leftovers = new Leftovers(graph, earlier, next, written);
       long deleted = leftovers.remove(copy, sender, options.inSteps());
       if (options.inSteps()) {
         sender.keep(earlier.plus(next));

@@ -1,12 +1,14 @@
 package dev.abreast.follow;
 
 import dev.abreast.follow.CatalogAssumption.Kind;
-import dev.abreast.model.EdgeId;
 import dev.abreast.model.Job;
 import dev.abreast.protocol.JobJson;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,20 +28,26 @@ record Footprint(List<Vertices> vertices, List<Edges> edges) {
   record Vertices(String label, List<String> properties) {}
 
   /** Those with no key. */
-  record Edges(String from, String type, String to, List<String> properties) {}
+  record Edges(String from, String type, String to, List<String> properties) {
+    EdgeKind kind() {
+      return new EdgeKind(from, type, to);
+    }
+  }
+
+  record EdgeKind(String from, String type, String to) {}
 
   /** That of a job which is putting a copy, or else that of its mapping. */
-  static Footprint of(Bookmark last, @Nullable Job job, Catalog catalog) {
+  static Footprint of(Bookmark last, @Nullable Job job, Connection connection) throws SQLException {
     return job != null && JobJson.valuesOf(job).get(ENTRY) instanceof String json
         ? JsonMapper.shared().readValue(json, Footprint.class)
-        : of(last.mapping(), last.facts(), catalog);
+        : of(last.mapping(), last.facts(), CatalogAssumption.publishedTables(connection));
   }
 
   /** That of a mapping, whose tables may have changed or gone since its facts were read. */
-  static Footprint of(Mapping mapping, List<String> facts, Catalog catalog) {
+  private static Footprint of(Mapping mapping, List<String> facts, Map<String, Long> published) {
     Set<Vertices> vertices = new LinkedHashSet<>();
     Set<Edges> edges = new LinkedHashSet<>();
-    Targets targets = new Targets(mapping, facts, catalog);
+    Targets targets = new Targets(mapping, facts, published);
     mapping
         .tables()
         .forEach((table, entry) -> {
@@ -69,7 +77,7 @@ record Footprint(List<Vertices> vertices, List<Edges> edges) {
   }
 
   /** Tells the label that a foreign key led to. If nothing shows that, it may be any. */
-  private record Targets(Mapping mapping, List<String> facts, Catalog catalog) {
+  private record Targets(Mapping mapping, List<String> facts, Map<String, Long> published) {
     List<String> of(String table, String key) {
       List<String> labels =
           facts.stream()
@@ -79,11 +87,18 @@ record Footprint(List<Vertices> vertices, List<Edges> edges) {
       return labels.isEmpty() || labels.contains("") ? mapping.labels() : labels;
     }
 
+    /**
+     * A table's place in the publication outlasts its name, which another table may have by now.
+     */
     private String labelOf(long oid) {
-      return catalog.tables().values().stream()
-          .filter(relation -> relation.oid() == oid)
-          .flatMap(relation -> Stream.ofNullable(mapping.tables().get(relation.name())))
-          .flatMap(entry -> Stream.ofNullable(entry.label()))
+      List<String> lines =
+          facts.stream()
+              .filter(line -> published.getOrDefault(CatalogAssumption.detailOf(line), 0L) == oid)
+              .toList();
+      return mapping.tables().entrySet().stream()
+          .filter(table ->
+              lines.stream().anyMatch(line -> Kind.TABLE.isSubjectOf(line, table.getKey(), "")))
+          .flatMap(table -> Stream.ofNullable(table.getValue().label()))
           .findAny()
           .orElse("");
     }
@@ -132,12 +147,13 @@ record Footprint(List<Vertices> vertices, List<Edges> edges) {
         .toList();
   }
 
-  List<String> propertiesOf(EdgeId edge) {
+  List<EdgeKind> edgeKinds() {
+    return edges.stream().map(Edges::kind).distinct().toList();
+  }
+
+  List<String> propertiesOf(EdgeKind kind) {
     return edges.stream()
-        .filter(each ->
-            each.from.equals(edge.from().label())
-                && each.type.equals(edge.type())
-                && each.to.equals(edge.to().label()))
+        .filter(each -> each.kind().equals(kind))
         .flatMap(each -> each.properties.stream())
         .distinct()
         .toList();

@@ -225,15 +225,28 @@ final class GraphReader {
         rows(patient, query, Map.of("own", label, "names", names)).getFirst().getFirst();
   }
 
+  /** The names of the properties that the edges of a kind with no key have. */
+  List<String> propertiesOf(Footprint.EdgeKind kind) {
+    String query =
+        "MATCH (a:%s)-[x:%s]->(b) WHERE labels(a)[0] = $own AND labels(b)[0] = $other AND %s UNWIND keys(x) AS name RETURN DISTINCT name ORDER BY name"
+            .formatted(quoted(kind.from()), quoted(kind.type()), hasNoKey("b"));
+    return rows(patient, query, Map.of("own", kind.from(), "other", kind.to())).stream()
+        .map(row -> (String) requireNonNull(row.getFirst()))
+        .toList();
+  }
+
   /**
    * Whether a vertex with this first label has another label, another property than these, or an
-   * edge with a key or of another type.
+   * edge with a key or of another kind.
    */
-  boolean hasMoreThan(String label, List<String> names, List<String> types) {
-    Map<String, @Nullable Object> params = Map.of("own", label, "names", names, "types", types);
+  boolean hasMoreThan(String label, List<String> names, List<Footprint.EdgeKind> kinds) {
+    List<List<String>> triples =
+        kinds.stream().map(kind -> List.of(kind.from(), kind.type(), kind.to())).toList();
+    Map<String, @Nullable Object> params = Map.of("own", label, "names", names, "kinds", triples);
     return Stream.of(
             ") WHERE (size(labels(v)) > 1 OR any(name IN keys(v) WHERE name <> 'id' AND NOT name IN $names))",
-            ")-[x]-() WHERE NOT (type(x) IN $types AND %s)".formatted(hasNoKey("endNode(x)")))
+            ")-[x]-() WHERE NOT ([labels(startNode(x))[0], type(x), labels(endNode(x))[0]] IN $kinds AND %s)"
+                .formatted(hasNoKey("endNode(x)")))
         .map(
             rest -> "MATCH (v:" + quoted(label) + rest + " AND labels(v)[0] = $own RETURN count(*)")
         .anyMatch(query -> sum(rows(patient, query, params)) > 0);

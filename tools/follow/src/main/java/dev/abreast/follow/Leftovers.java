@@ -26,15 +26,14 @@ import org.jspecify.annotations.Nullable;
 final class Leftovers {
   private final GraphReader graph;
   private final Footprint earlier;
+  private final Footprint both;
   private final List<String> labels;
   private final LongSet staying = new LongOpenHashBigSet();
   private final HashStream64 hasher =
       Hashing.komihash5_0(ThreadLocalRandom.current().nextLong()).hashStream();
 
-  /**
-   * The properties of earlier copies, by the label of a vertex or the labels and type of an edge.
-   */
-  private final Map<List<String>, List<String>> properties = new HashMap<>();
+  private final Map<String, List<String>> vertexProperties = new HashMap<>();
+  private final Map<Footprint.EdgeKind, List<String>> edgeProperties = new HashMap<>();
 
   private long deletedVertices;
 
@@ -42,9 +41,10 @@ final class Leftovers {
    * @param labels those to clear, which nobody else can write under. One that {@code earlier} lacks
    *     loses all its vertices
    */
-  Leftovers(GraphReader graph, Footprint earlier, List<String> labels) {
+  Leftovers(GraphReader graph, Footprint earlier, Footprint next, List<String> labels) {
     this.graph = graph;
     this.earlier = earlier;
+    this.both = earlier.plus(next);
     this.labels = labels.stream().filter(graph::hasVertices).toList();
   }
 
@@ -102,21 +102,21 @@ final class Leftovers {
     }
   }
 
-  /** A change of the new copy, which also removes the earlier properties that it doesn't set. */
+  /**
+   * A change of the new copy, which also removes the properties of any copy that it doesn't set.
+   */
   Change overwriting(Change change) {
     if (change instanceof Change.Put(VertexId vertex, Update update)
         && labels.contains(vertex.label())) {
-      List<String> names =
-          properties.computeIfAbsent(
-              List.of(vertex.label()), _ -> earlier.propertiesOf(vertex.label()));
+      List<String> names = vertexProperties.computeIfAbsent(vertex.label(), both::propertiesOf);
       return new Change.Put(vertex, removing(names, update));
     }
     if (change instanceof Change.Link(EdgeId edge, Update update)
         && labels.contains(edge.from().label())) {
-      List<String> kind = List.of(edge.from().label(), edge.type(), edge.to().label());
+      Footprint.EdgeKind kind =
+          new Footprint.EdgeKind(edge.from().label(), edge.type(), edge.to().label());
       return new Change.Link(
-          edge,
-          removing(properties.computeIfAbsent(kind, _ -> earlier.propertiesOf(edge)), update));
+          edge, removing(edgeProperties.computeIfAbsent(kind, both::propertiesOf), update));
     }
     return change;
   }

@@ -1,5 +1,6 @@
 package dev.abreast.follow;
 
+import dev.abreast.follow.Footprint.EdgeKind;
 import dev.abreast.model.AbreastException;
 import dev.abreast.model.ErrorCode;
 import java.util.ArrayList;
@@ -21,6 +22,33 @@ record OwnData(GraphReader graph, String follower) {
         List<String> added = new ArrayList<>(next.propertiesOf(label));
         added.removeAll(earlier.propertiesOf(label));
         requireUnset(label, added);
+      }
+    }
+    for (EdgeKind kind : earlier.plus(next).within(labels).edgeKinds()) {
+      requireSafe(kind, earlier, next);
+    }
+  }
+
+  /** An edge loses all its properties if its kind goes, and else those that become columns. */
+  private void requireSafe(EdgeKind kind, Footprint earlier, Footprint next) {
+    boolean goes = !next.edgeKinds().contains(kind);
+    List<String> copied = earlier.propertiesOf(kind);
+    List<String> written = next.propertiesOf(kind);
+    if (!goes && copied.containsAll(written)) {
+      return;
+    }
+    for (String name : graph.propertiesOf(kind)) {
+      if (!copied.contains(name) && (goes || written.contains(name))) {
+        throw refusal(
+            "edges of the type %s from %s to %s have your own property %s, which a new copy would %s"
+                .formatted(
+                    kind.type(),
+                    kind.from(),
+                    kind.to(),
+                    name,
+                    goes
+                        ? "delete with them. Keep that type and those labels in the mapping"
+                        : "overwrite. Map the column to another name"));
       }
     }
   }
@@ -47,12 +75,11 @@ record OwnData(GraphReader graph, String follower) {
   }
 
   private void requireBare(String label, Footprint earlier) {
-    List<String> types =
-        earlier.edges().stream()
-            .filter(edges -> edges.from().equals(label) || edges.to().equals(label))
-            .map(Footprint.Edges::type)
+    List<EdgeKind> kinds =
+        earlier.edgeKinds().stream()
+            .filter(kind -> kind.from().equals(label) || kind.to().equals(label))
             .toList();
-    if (earlier.has(label) && graph.hasMoreThan(label, earlier.propertiesOf(label), types)) {
+    if (earlier.has(label) && graph.hasMoreThan(label, earlier.propertiesOf(label), kinds)) {
       throw refusal(
           "the new mapping lacks the label %s, and some of its vertices have edges, properties or labels of your own, which would go with them. Keep that label in the mapping, or move your data"
               .formatted(label));
