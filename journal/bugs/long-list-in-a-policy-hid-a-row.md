@@ -10,11 +10,13 @@ Under `$auth.sub IN [(this)-[:SHARED]->(r:Reader) | r.key]`, one document's list
 A policy that fails for a row hides it, and that included the failure of a value that is too large. But only some plans build the list.
 
 ## Fix
-In a read or a view, that failure now refuses the query with `too_expensive`, as it does outside a policy. So it does in a commit's statement or guard.
-There a long list had always met the limit on steps first, which gives the same code, but a list that is nested too deeply hid its row.
+In a read or a view, that failure now refuses the query with `too_expensive`, as it does outside a policy. In a commit, such a list meets the limit on steps first, which gives the same code.
+
+The first fix refused every value that is too large. A tester of the changes to views, a model, showed that one hidden row then ended every other tenant's groups, under a policy with `range(this.lo, this.hi)` or `split`.
+Every plan meets such a failure, so it hides its row again. Only a list that is collected from rows refuses, and its error has a message of its own.
 
 ## Test
-`LongValuesTest.aPolicyWhoseListIsTooLargeHidesNoRowInSilence` and `LargePolicyValuesTest`.
+`LongValuesTest.aPolicyWhoseListIsTooLargeHidesNoRowInSilence` and `aRowOfWhichAPolicyMakesTooLargeAValueIsJustHidden`.
 
 ## Cost
 The refusal tells that some row has such a list, as the limit on work would.

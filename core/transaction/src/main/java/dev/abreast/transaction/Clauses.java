@@ -167,7 +167,6 @@ final class Clauses {
         }
       } catch (QueryError error) {
         if (condition.test().rejectsOnFailure()) {
-          run.onFailedPermission(error);
           return false;
         }
         pending = error.atStage(stage).least(pending);

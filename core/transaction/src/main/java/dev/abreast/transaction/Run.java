@@ -6,9 +6,7 @@ import dev.abreast.cypher.Policies;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr.Variable;
 import dev.abreast.cypher.ast.SortKey;
-import dev.abreast.cypher.value.Bounds;
 import dev.abreast.cypher.value.Edition;
-import dev.abreast.cypher.value.Logic;
 import dev.abreast.cypher.value.QueryError;
 import dev.abreast.cypher.value.Regex;
 import java.util.HashMap;
@@ -76,23 +74,6 @@ final class Run {
   void fail(Clause clause, QueryError error) {
     budget.charge(1);
     note(error.atStage(clause.stage()));
-  }
-
-  /** The truth of a policy's test, which is false if it fails. */
-  @Nullable Boolean permission(Term test, Row row) {
-    try {
-      return Logic.truth(test.eval(this, row));
-    } catch (QueryError error) {
-      onFailedPermission(error);
-      return false;
-    }
-  }
-
-  /** Returns only if the error just hides its row. */
-  void onFailedPermission(QueryError error) {
-    if (edition.atLeast(Edition.SIXTH)) {
-      Bounds.refuseIfTooLarge(error);
-    }
   }
 
   /** Evaluates a term, and pays for going through its value. */

@@ -174,10 +174,6 @@ final class Terms {
 
   private Term tentative(Expr.Tentative tentative) {
     Term test = of(tentative.test());
-    if (edition.atLeast(Edition.SIXTH)
-        && tentative.equals(Expr.Tentative.orFalse(tentative.test()))) {
-      return (run, row) -> ticked(run, run).permission(test, row);
-    }
     Term fallback = of(tentative.fallback());
     return (run, row) -> {
       run.budget.tick(1);

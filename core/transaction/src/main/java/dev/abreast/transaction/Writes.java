@@ -296,7 +296,7 @@ final class Writes {
     for (boolean outgoing : new boolean[] {true, false}) {
       for (Edge edge : reader.edges(vertex, null, outgoing)) {
         row.set(sight.edge(), edge).set(sight.end(), outgoing ? edge.to() : edge.from());
-        if (!Logic.accepts(run.permission(sees, row))) {
+        if (!Logic.accepts(Logic.tentative(() -> sees.eval(run, row), () -> false))) {
           throw new QueryError(vertex.id() + " has an edge that a policy hides");
         }
       }

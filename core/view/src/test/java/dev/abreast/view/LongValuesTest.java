@@ -66,6 +66,20 @@ final class LongValuesTest {
   }
 
   @Test
+  void aRowOfWhichAPolicyMakesTooLargeAValueIsJustHidden() {
+    try (var two = new Warehouse(2)) {
+      two.commit(put(Warehouse.item(0), Map.of("top", 999_999_999L)));
+      two.commit(put(Warehouse.item(1), Map.of("top", 9L)));
+      var policies = new Policies(Map.of("Item", "$auth.grade IN range(1, this.top)"), Map.of());
+      var query = new Member("MATCH (i:Item) RETURN i.top", Map.of("auth.grade", 3L));
+      var key = two.planner.key(policies.whereMixed(Set.of()).applyTo(query, Policies.Use.NAMED));
+
+      assertThat(Watched.read(two.planner, key, two.graph.pinNewest()).rows())
+          .containsExactly(List.of(9L));
+    }
+  }
+
+  @Test
   void aLongListIsNotReadAgainForEachRow() {
     List<Long> even = LongStream.range(0, 20_000).map(i -> 2 * i).boxed().toList();
     var member =

@@ -1,11 +1,8 @@
 package dev.abreast.cypher.value;
 
-import dev.abreast.model.AbreastException;
-import dev.abreast.model.ErrorCode;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +19,31 @@ public final class Bounds {
   public static final int CHARS = ELEMENTS * CHARS_PER_ELEMENT;
   public static final int DEPTH = 64;
 
+  private static final String TOO_LARGE =
+      "a value is too large: the limits are %s elements, %s characters and %s levels"
+          .formatted(ELEMENTS, CHARS, DEPTH);
+  private static final String TOO_MANY_COLLECTED = TOO_LARGE + ", also for a list of rows";
+
   private Bounds() {}
 
   /** Returns a value that was just built, or fails if it is too large or too deep. */
   public static <T> T checked(T value) {
     spend(value, CHARS, 0);
     return value;
+  }
+
+  /** The same for a list that was collected from rows, which some plans have no need to build. */
+  public static <T extends List<?>> T checkedRows(T list) {
+    try {
+      return checked(list);
+    } catch (QueryError _) {
+      throw new QueryError(TOO_MANY_COLLECTED);
+    }
+  }
+
+  /** Whether an error is that of {@link #checkedRows}. */
+  public static boolean isOfRows(QueryError error) {
+    return TOO_MANY_COLLECTED.equals(error.getMessage());
   }
 
   /** The characters of a value, and a few for each element. Fails if it is too large or deep. */
@@ -54,28 +70,11 @@ public final class Bounds {
 
   /** The same, by the error's message. */
   public static boolean saysTooLarge(@Nullable String message) {
-    return Objects.equals(message, tooLarge().getMessage());
-  }
-
-  /**
-   * For the error of a policy, which otherwise hides its row. Whether a value that is too large is
-   * built depends on the plan, so that error refuses the query instead.
-   */
-  public static void refuseIfTooLarge(QueryError error) {
-    if (isTooLarge(error)) {
-      throw new AbreastException(ErrorCode.TOO_EXPENSIVE, error.failure().message());
-    }
+    return TOO_LARGE.equals(message) || TOO_MANY_COLLECTED.equals(message);
   }
 
   static QueryError tooLarge() {
-    return new QueryError(
-        "a value is too large: the limits are "
-            + ELEMENTS
-            + " elements, "
-            + CHARS
-            + " characters and "
-            + DEPTH
-            + " levels");
+    return new QueryError(TOO_LARGE);
   }
 
   private static long spend(@Nullable Object value, long budget, int depth) {

@@ -12,6 +12,8 @@ import dev.abreast.cypher.value.Regex;
 import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.SearchableList;
 import dev.abreast.graph.Name;
+import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -93,13 +95,18 @@ public final class Scalars {
     return frame -> frame.memo().valueOf(scalar, readsClock ? frame.clockMillis() : 0, frame);
   }
 
-  /** A test that rejects a row for which it fails, unless by a value that is too large. */
+  /**
+   * A test that rejects a row for which it fails. Only some plans collect a subquery's rows into a
+   * list, so a list that is too large refuses the query instead.
+   */
   public static Scalar permission(Scalar test) {
     return frame -> {
       try {
         return Logic.truth(test.eval(frame));
       } catch (QueryError error) {
-        Bounds.refuseIfTooLarge(error);
+        if (Bounds.isOfRows(error)) {
+          throw new AbreastException(ErrorCode.TOO_EXPENSIVE, error.failure().message());
+        }
         return false;
       }
     };

@@ -137,7 +137,7 @@ final class GroupStep extends Step {
       case COUNT -> Long.valueOf(values.size());
       case MIN -> values.isEmpty() ? null : Collections.min(values, Order.TOTAL);
       case MAX -> values.isEmpty() ? null : Collections.max(values, Order.TOTAL);
-      case COLLECT -> Bounds.checked(values);
+      case COLLECT -> Bounds.checkedRows(values);
       case SUM, AVG -> {
         var sum = new ExactSum();
         values.forEach(value -> sum.add(value, 1));

@@ -216,7 +216,7 @@ final class Terms {
       var collected = new Collected();
       frame.slots[state] = collected;
       first.run(frame);
-      return Bounds.checked(collected.values);
+      return Bounds.checkedRows(collected.values);
     };
   }
 }

@@ -89,6 +89,6 @@ public final class Collected extends Ranking {
         });
     PlainList list = editor.finish();
     // No element counts against the bounds as more than twice its bytes.
-    return list != null && 2 * list.bytes() > Bounds.CHARS ? Bounds.checked(list) : list;
+    return list != null && 2 * list.bytes() > Bounds.CHARS ? Bounds.checkedRows(list) : list;
   }
 }

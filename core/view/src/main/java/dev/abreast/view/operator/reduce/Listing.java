@@ -43,6 +43,6 @@ public record Listing(int[] slots, RowOrder order, int position, boolean isBound
         }
       }
     });
-    return Bounds.checked(list);
+    return Bounds.checkedRows(list);
   }
 }
