@@ -25,9 +25,9 @@ export function withIntegers(object) {
  * @param {string} text from which it was parsed
  */
 export function noteIntegers(message, text) {
-  const blanked = blank(text);
-  /** @type {Changed} the same message, in which only integers are numbers */
-  const twin = blanked === text ? message : JSON.parse(blanked);
+  const marked = markDoubles(text);
+  /** @type {Changed} the same message, in which each double is in a list of its own */
+  const twin = marked === text ? message : JSON.parse(marked);
   message.revisions.forEach((revision, r) => {
     revision.do.forEach(({ set }, c) => {
       const kinds = twin.revisions[r]?.do[c]?.set;
@@ -35,7 +35,7 @@ export function noteIntegers(message, text) {
       /** @type {Properties | undefined} */
       let exact;
       for (const name of Object.keys(set)) {
-        const value = exactly(set[name], kinds[name in kinds ? name : blank(name)]);
+        const value = exactly(set[name], kinds[markDoubles(name)]);
         if (value === set[name]) continue;
         exact ??= { ...set };
         exact[name] = value;
@@ -45,9 +45,12 @@ export function noteIntegers(message, text) {
   });
 }
 
-/** @param {string} text */
-function blank(text) {
-  return text.replace(DOUBLE, "null");
+/**
+ * This changes some names too, but loses nothing of them, so no two become the same.
+ * @param {string} text
+ */
+function markDoubles(text) {
+  return text.replace(DOUBLE, "[$&]");
 }
 
 /**
@@ -56,7 +59,7 @@ function blank(text) {
  * @returns {unknown}
  */
 function exactly(value, kind) {
-  if (typeof kind === "number" && Number.isInteger(value)) return BigInt(kind);
+  if (typeof kind === "number" && Number.isInteger(value)) return BigInt(Number(value));
   if (!Array.isArray(value) || !Array.isArray(kind)) return value;
   return value.map((part, i) => exactly(part, kind[i]));
 }

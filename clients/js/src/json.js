@@ -61,7 +61,11 @@ export function copy(part) {
  */
 function write(value, path) {
   if (value === null || ["string", "boolean"].includes(typeof value)) return JSON.stringify(value);
-  if (typeof value === "bigint") return `{"$int":"${value}"}`;
+  if (typeof value === "bigint") {
+    // A change from the feed must not grow. Other parts may go through `copy`, which needs the wrapper.
+    const isBare = path[0] === "do" && path[2] === "set" && Number.isSafeInteger(Number(value));
+    return isBare ? String(value) : `{"$int":"${value}"}`;
+  }
   if (typeof value === "number") {
     const isWhole = Number.isSafeInteger(value);
     if (isWhole && isData(path)) return Object.is(value, -0) ? "-0.0" : `${value}.0`;

@@ -250,6 +250,9 @@ function useMembers(shared, members, needsRevision, { paused = false, ...others 
     [want, needsRevision],
   );
   const snapshot = useSnapshot(shared, isNews);
+  // The snapshot follows a new user only while some component subscribes to it.
+  const viewer = shared.users.current;
+  useFreshPaint(() => viewer === shared.users.current);
   /** What it last showed. A pause takes its members out of the group, so then this is all there is. */
   const last = useRef(
     /** @type {{ from: SharedGroup, user: User, state?: GroupState, shown?: Want, isKept: boolean }} */ ({}),
@@ -264,6 +267,7 @@ function useMembers(shared, members, needsRevision, { paused = false, ...others 
 
   const result = useMemo(() => {
     if (!want) return { error: fault };
+    if (snapshot.user !== viewer) return { error: snapshot.error };
     const refusal = [...want.values()].map((key) => snapshot.refusals.get(key)).find(Boolean);
     if (refusal) return { error: refusal };
     const { error } = snapshot;
@@ -276,14 +280,14 @@ function useMembers(shared, members, needsRevision, { paused = false, ...others 
     const candidates = paused
       ? []
       : earlier.current.map((shown) => ({ state: stateOf(shown, snapshot), shown }));
-    const isOwn = from === shared && user === shared.users.current;
+    const isOwn = from === shared && user === viewer;
     if (isOwn && (paused || isKept)) candidates.push(last.current);
     const { state: old, shown } =
       candidates.find(({ state }) => state && [...want.keys()].every((n) => n in state.members)) ??
       {};
     const staleReason = paused ? "the group is paused" : "the rows asked for have not come yet";
     return { state: old && Object.freeze({ ...old, live: false, staleReason }), shown, error };
-  }, [shared, snapshot, want, fault, paused]);
+  }, [shared, snapshot, viewer, want, fault, paused]);
 
   useEffect(() => {
     const isKept = paused || (last.current.isKept && !result.isFresh);

@@ -35,6 +35,10 @@ export class Tokens {
     this.#onNewToken = onNewToken;
   }
 
+  get hasExpired() {
+    return this.current !== undefined && expiryMs(this.current) <= Date.now() + this.#skewMs;
+  }
+
   /** Forgets the token, which a node may have refused, and fetches another. */
   renew() {
     this.#wasRefused ||= this.current !== undefined;
@@ -92,7 +96,7 @@ export class Tokens {
 }
 
 /**
- * A JWT's `exp`. Nodes judge the token; this only times its replacement.
+ * A JWT's `exp`. Nodes judge the token; this only says when to give it up.
  * @param {string} token
  */
 function expiryMs(token) {

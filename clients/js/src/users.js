@@ -13,13 +13,24 @@ export class Users {
    * @type {User}
    */
   current = { name: undefined };
-  /** Whether a node has refused the token and none has greeted since, so anyone may come next. */
-  isSignedOut = false;
+  /** Whether a node has refused the token and none has greeted since. */
+  isRefused = false;
   /**
    * They hear of a new user once its token has been sent.
    * @type {Set<() => void>}
    */
   listeners = new Set();
+  #hasLapsed;
+
+  /** @param {() => boolean} hasLapsed whether the token has expired with no node there to say so */
+  constructor(hasLapsed = () => false) {
+    this.#hasLapsed = hasLapsed;
+  }
+
+  /** Whether anyone may come next. */
+  get isSignedOut() {
+    return this.isRefused || this.#hasLapsed();
+  }
 
   /** @param {string | undefined} name that of a token's holder, or a greeting's scope of writers */
   note(name) {

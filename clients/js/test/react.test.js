@@ -671,3 +671,16 @@ test("once a token has expired, only the components that showed its rows have th
   await show(tree("bob"));
   expect(shown()).toEqual(["1@2 stale", "loading"]);
 });
+
+test("a token that expires while no node can be reached leaves no rows for new components", async () => {
+  await signInAnn();
+  const tree = (key) => provided(h(Panel, { x: 1 }), h(Panel, { key, x: 1 }));
+  await show(tree("ann"));
+  await serve();
+  await receive({ op: "error", code: "unavailable", message: "the node is stopping" });
+  await show(tree("ann again"));
+  expect(shown()).toEqual(["1@2 stale", "1@2 stale"]);
+  await act(() => vi.advanceTimersByTimeAsync(3000));
+  await show(tree("bob"));
+  expect(shown()).toEqual(["1@2 stale", "loading"]);
+});

@@ -11,7 +11,7 @@ test("numbers that JSON would lose make the round trip", () => {
 test("a whole number is a double in a property or a parameter, and an integer elsewhere", () => {
   const change = { put: ["Truck", 17], set: { tons: 12, at: [1, 1.5], n: 3n }, add: { km: -2 } };
   expect(encode({ seq: 1, do: [change] })).toBe(
-    '{"seq":1,"do":[{"put":["Truck",17],"set":{"tons":12.0,"at":[1.0,1.5],"n":{"$int":"3"}},"add":{"km":-2.0}}]}',
+    '{"seq":1,"do":[{"put":["Truck",17],"set":{"tons":12.0,"at":[1.0,1.5],"n":3},"add":{"km":-2.0}}]}',
   );
   const members = { m: { params: { cap: 24, box: { w: 2 } } } };
   for (const request of [{ members }, { set: members }]) {
@@ -25,8 +25,16 @@ test("a feed's changes are sent on with the kinds of number that they had", () =
   const [revision] = decode(text).revisions;
   expect(revision.do[0].set).toEqual(JSON.parse(set));
   expect(encode({ do: revision.do })).toContain(
-    '{"n":{"$int":"7"},"x":7.0,"big":10000000000.0,"all":[{"$int":"1"},2.0],"a:1.5":{"$int":"3"},"s":"[1.5"}',
+    '{"n":7,"x":7.0,"big":10000000000.0,"all":[1,2.0],"a:1.5":3,"s":"[1.5"}',
   );
+});
+
+test("a feed's change is sent on as it came, even if its names differ only in a decimal", () => {
+  const set =
+    '{"ms:0.5":12,"ms:0.9":80.0,"ms:[0.9]":9,"ms:null":1.5,"n":{"$int":"9007199254740993"}}';
+  const changes = `[{"put":["T",1],"set":${set}}]`;
+  const [revision] = decode(`{"op":"changed","revisions":[{"do":${changes}}]}`).revisions;
+  expect(encode({ do: revision.do })).toBe(`{"do":${changes}}`);
 });
 
 test("a map that only looks like a wrapped number stays a map", () => {

@@ -1,6 +1,7 @@
 """What asyncio adds to the shared cases: lazy coroutines, cancellations and loops that end."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -53,6 +54,28 @@ def test_another_thread_may_hand_a_commit_to_the_loop(url):
         assert done.revision > 0
 
     with_client(url, use)
+
+
+def test_a_commit_outside_the_loop_comes_before_a_later_one_inside(url):
+    async def start():
+        return AsyncClient(url)
+
+    async def commit():
+        return await client.commit()
+
+    with asyncio.Runner() as runner:
+        client, loop = runner.run(start()), runner.get_loop()
+        first = loop.create_task(client.commit())
+        second = loop.run_until_complete(commit())
+        assert loop.run_until_complete(first).revision < second.revision
+        assert runner.run(client.commit(writer="clock", seq=2**60)).revision > second.revision
+        client.close()
+
+
+def test_a_mock_of_the_client_can_be_awaited():
+    client = mock.create_autospec(AsyncClient, instance=True)
+    client.commit.return_value = "done"
+    assert asyncio.run(client.commit()) == "done"
 
 
 def test_an_iterator_goes_on_after_a_cancelled_wait(url):

@@ -4,6 +4,7 @@ import copy
 import math
 import pickle
 import re
+import signal
 import subprocess
 import sys
 import threading
@@ -204,3 +205,25 @@ def test_the_examples_of_the_manual_print_what_it_says(url, tmp_path):
         command = [sys.executable, "-W", "error", "-c", code]
         ran = subprocess.run(command, capture_output=True, text=True, cwd=tmp_path, timeout=120)
         assert (ran.stderr, ran.stdout) == ("", printed)
+
+
+def test_an_iterator_goes_on_after_an_interrupted_wait(client):
+    def interrupt(*_):
+        raise InterruptedError
+
+    feed = client.changes(client.commit().revision)
+    former = signal.signal(signal.SIGALRM, interrupt)
+    try:
+        with pytest.raises(InterruptedError):
+            signal.setitimer(signal.ITIMER_REAL, 0.1)
+            next(feed)
+    finally:
+        signal.signal(signal.SIGALRM, former)
+    assert client.commit().revision == next(feed).revision
+
+
+def test_pages_that_failed_do_not_end_in_silence(client):
+    pages = client.query_pages("no query")
+    for _ in range(2):
+        with pytest.raises(AbreastError):
+            next(pages)

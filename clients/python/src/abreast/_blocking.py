@@ -3,7 +3,7 @@
 import asyncio
 import os
 import threading
-from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import CancelledError, Future
 from contextlib import suppress
 from typing import Self, TypeVar, Unpack
@@ -23,7 +23,7 @@ class _Loop:
         self._loop = asyncio.new_event_loop()
         self._pid = os.getpid()
         self._lock = threading.Lock()
-        self._is_stopped = False
+        self.is_stopped = False
         self._thread = ClientThread(target=self._run, name="abreast", daemon=True)
         self._thread.start()
 
@@ -41,7 +41,7 @@ class _Loop:
 
         self._check_caller()
         with self._lock:
-            if self._is_stopped:
+            if self.is_stopped:
                 raise closed_error()
             outcome: Future[T] = asyncio.run_coroutine_threadsafe(run(), self._loop)
         try:
@@ -57,19 +57,6 @@ class _Loop:
 
         return self.wait(run)
 
-    def iterate(self, source: AsyncIterator[T]) -> Generator[T, None, None]:
-        """The loop closes `source` once nothing refers to it."""
-        while (item := self.wait(lambda: anext(source, None))) is not None:
-            yield item
-
-    def follow(self, source: AsyncIterator[T]) -> Generator[T, None, None]:
-        """The same for a source with no end of its own, which closing the client ends."""
-        try:
-            yield from self.iterate(source)
-        except AbreastError:
-            if not self._is_stopped:
-                raise
-
     def stop(self, last: Callable[[], None]) -> None:
         def finish() -> None:
             last()
@@ -77,8 +64,8 @@ class _Loop:
 
         self._check_caller()
         with self._lock:
-            if not self._is_stopped:
-                self._is_stopped = True
+            if not self.is_stopped:
+                self.is_stopped = True
                 self._loop.call_soon_threadsafe(finish)
         self._thread.join()
 
@@ -87,6 +74,44 @@ class _Loop:
             raise RuntimeError("a client does not survive a fork; make one in each process")
         if threading.current_thread() is self._thread:
             raise RuntimeError("a listener runs on the client's thread, so it cannot wait for it")
+
+
+class BlockingReader(Iterator[T]):
+    """Goes on after a wait that failed or was interrupted, where a generator would end in silence.
+
+    Closing the client ends an endless source, and fails any other.
+    """
+
+    def __init__(self, loop: _Loop, source: AsyncIterator[T], *, is_endless: bool = False) -> None:
+        self._loop = loop
+        self._source: AsyncIterator[T] | None = source
+        self._is_endless = is_endless
+        self._lock = threading.Lock()
+        self._item: T | None = None
+
+    async def _fetch(self) -> None:
+        """An item that comes just as the wait is interrupted stays for the next wait."""
+        if self._item is None and self._source is not None:
+            self._item = await anext(self._source, None)
+
+    def __next__(self) -> T:
+        with self._lock:
+            if self._source is None:
+                raise StopIteration
+            try:
+                self._loop.wait(self._fetch)
+            except AbreastError:
+                if not (self._is_endless and self._loop.is_stopped):
+                    raise
+            item, self._item = self._item, None
+            if item is None:
+                self.close()
+                raise StopIteration
+            return item
+
+    def close(self) -> None:
+        """The loop closes the source once nothing refers to it."""
+        self._source = None
 
 
 class Group:
@@ -100,8 +125,8 @@ class Group:
     def state(self) -> State | None:
         return self._group.state
 
-    def __iter__(self) -> Generator[State, None, None]:
-        return self._loop.follow(self._group.__aiter__())
+    def __iter__(self) -> BlockingReader[State]:
+        return BlockingReader(self._loop, self._group.__aiter__(), is_endless=True)
 
     def sync(self, revision: int | None = None) -> State:
         return self._loop.wait(lambda: self._group.sync(revision))
@@ -163,8 +188,10 @@ class Client:
         size: int = 10_000,
         min: int | str | None = None,
         at: int | str | None = None,
-    ) -> Generator[Page, None, None]:
-        return self._loop.iterate(self._client.query_pages(member, size=size, min=min, at=at))
+    ) -> BlockingReader[Page]:
+        return BlockingReader(
+            self._loop, self._client.query_pages(member, size=size, min=min, at=at)
+        )
 
     def explain(self, members: Members) -> dict[str, str]:
         return self._loop.wait(lambda: self._client.explain(members))
@@ -179,8 +206,8 @@ class Client:
         group = self._loop.call(lambda: self._client.watch(members, on_state, every_ms=every_ms))
         return Group(self._loop, group)
 
-    def changes(self, after: int | str) -> Generator[Revision, None, None]:
-        return self._loop.follow(self._client.changes(after))
+    def changes(self, after: int | str) -> BlockingReader[Revision]:
+        return BlockingReader(self._loop, self._client.changes(after), is_endless=True)
 
     def close(self) -> None:
         self._loop.stop(self._client.close)

@@ -77,6 +77,7 @@ class AsyncGroup:
         """The first state at this revision or later; by default, at the client's last commit."""
         self._watch.session.home.check()
         if revision is None:
+            self._watch.session.home.catch_up()
             if self._client._open_commits:
                 await asyncio.wait(self._client._open_commits)
             revision = self._watch.session.written_revision
@@ -158,7 +159,7 @@ class AsyncClient:
         home = self._session.home
         if not home.is_current:
             # The loop encodes it later, when the caller may have changed its objects.
-            commit |= wrap({name: it for name, it in commit.items() if name != "deadline"})
+            commit |= wrap({n: it for n, it in commit.items() if n not in ("deadline", "seq")})
         guards = options.get("guards") or ()
         members = {n: it.get("member") for n, it in enumerate(guards) if isinstance(it, Mapping)}
 

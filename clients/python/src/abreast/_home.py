@@ -2,7 +2,11 @@
 
 import asyncio
 import functools
+import inspect
+import sys
+from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import Future
 from contextlib import suppress
 from typing import Any, ParamSpec, TypeVar
 
@@ -14,6 +18,7 @@ Pending = Coroutine[Any, Any, T]
 class Home:
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
+        self._handed_over: deque[Callable[[], None]] = deque()
 
     @property
     def is_current(self) -> bool:
@@ -31,14 +36,30 @@ class Home:
         """
         self.check()
         if self.is_current:
+            self.catch_up()
             outcome = start()
             return lambda: outcome
 
-        async def run() -> T:
-            return await start()
+        started: Future[Awaitable[T]] = Future()
 
-        handed_over = asyncio.run_coroutine_threadsafe(run(), self.loop)
-        return lambda: asyncio.wrap_future(handed_over)
+        def start_in_turn() -> None:
+            try:
+                started.set_result(start())
+            except Exception as error:
+                started.set_exception(error)
+
+        async def finish() -> T:
+            return await started.result()
+
+        self._handed_over.append(start_in_turn)
+        self.loop.call_soon_threadsafe(self.catch_up)
+        finished = asyncio.run_coroutine_threadsafe(finish(), self.loop)
+        return lambda: asyncio.wrap_future(finished)
+
+    def catch_up(self) -> None:
+        """Starts the calls that were made outside the loop, so that none inside overtakes them."""
+        while self._handed_over and self.is_current:
+            self._handed_over.popleft()()
 
     def call_soon(self, action: Callable[[], object]) -> None:
         """Any thread may call this. It does nothing once the loop has been closed."""
@@ -59,6 +80,11 @@ def raises_when_awaited(call: Callable[P, Pending[T]]) -> Callable[P, Pending[T]
         except Exception as error:
             return fail(error)
 
+    # Mocks of a client are awaitable only where they find a coroutine function.
+    if sys.version_info >= (3, 12):
+        inspect.markcoroutinefunction(guarded)
+    else:
+        vars(guarded)["_is_coroutine"] = vars(asyncio.coroutines)["_is_coroutine"]
     return guarded
 
 
