@@ -1,5 +1,7 @@
 package dev.abreast.cypher;
 
+import dev.abreast.cypher.ast.Aggregation;
+import dev.abreast.cypher.ast.Barrier;
 import dev.abreast.cypher.ast.Block;
 import dev.abreast.cypher.ast.Clause;
 import dev.abreast.cypher.ast.Expr;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An expression without what tells two copies of one text apart: the places of its literals, its
@@ -57,15 +60,29 @@ final class Outline {
 
   private Block block(Block old) {
     return new Block(
-        old.imports().stream().map(this::variable).toList(),
+        variables(old.imports()),
         old.clauses().stream().map(this::clause).toList(),
-        old.columns().stream().map(this::variable).toList(),
-        old.order().stream()
-            .map(key -> new SortKey(variable(key.variable()), key.order()))
-            .toList());
+        variables(old.columns()),
+        order(old.order()));
   }
 
-  /** Any other kind of clause stays as it is, and so equals no copy. */
+  private List<Variable> variables(List<Variable> old) {
+    return old.stream().map(this::variable).toList();
+  }
+
+  private List<SortKey> order(List<SortKey> old) {
+    return old.stream().map(key -> new SortKey(variable(key.variable()), key.order())).toList();
+  }
+
+  private @Nullable Variable variableOrNull(@Nullable Variable old) {
+    return old == null ? null : variable(old);
+  }
+
+  private @Nullable Expr exprOrNull(@Nullable Expr old) {
+    return old == null ? null : expr(old);
+  }
+
+  /** A clause with a barrier stays as it is, and so equals no copy. */
   private Clause clause(Clause old) {
     return switch (old) {
       case Clause.Match match when match.barrier().isOpen() ->
@@ -80,8 +97,34 @@ final class Outline {
               bindings.stream()
                   .map(each -> new Clause.Binding(variable(each.variable()), expr(each.value())))
                   .toList());
-      default -> old;
+      case Clause.Filter filter when filter.barrier().isOpen() ->
+          new Clause.Filter(0, filter.conditions().stream().map(this::expr).toList(), Barrier.NONE);
+      case Clause.Unwind(_, var list, var element, var position) ->
+          new Clause.Unwind(0, expr(list), variable(element), variableOrNull(position));
+      case Clause.Aggregate(_, var keys, var aggregations, var collectOrder, var firstOrder) ->
+          new Clause.Aggregate(
+              0,
+              variables(keys),
+              aggregations.stream().map(this::aggregation).toList(),
+              order(collectOrder),
+              order(firstOrder));
+      case Clause.Slice(_, var order, var skip, var limit) ->
+          new Clause.Slice(0, order(order), exprOrNull(skip), exprOrNull(limit));
+      case Clause.Apply(_, var body, boolean optional) ->
+          new Clause.Apply(0, block(body), optional);
+      case Clause.Union(_, var branches, var columns) ->
+          new Clause.Union(0, branches.stream().map(this::block).toList(), variables(columns));
+      case Clause.Match _, Clause.Filter _ -> old;
     };
+  }
+
+  private Aggregation aggregation(Aggregation old) {
+    return new Aggregation(
+        variable(old.result()),
+        old.kind(),
+        variableOrNull(old.argument()),
+        old.distinct(),
+        exprOrNull(old.extent()));
   }
 
   private PatternVertex node(PatternVertex old) {

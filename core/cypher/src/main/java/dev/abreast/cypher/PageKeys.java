@@ -15,7 +15,7 @@ public final class PageKeys {
 
   /** What to do about a query whose keys {@link #differ}. */
   public static final String REMEDY =
-      "give sortsAfter the same key for $after and $until, or a long list can lose rows. If this is no long list, rename one of them";
+      "give sortsAfter the same key for $after and $until, or a long list can lose rows. To be sure of that, name the key once with WITH. If this is no long list, rename one of them";
 
   /**
    * Whether a query has a long list's parameters, and gives {@code sortsAfter} more than one key to
@@ -33,7 +33,8 @@ public final class PageKeys {
   }
 
   /**
-   * A row comes from one branch of a union, so if only those compare, each may have its own key.
+   * A row comes from one branch of a union, so if only those compare, each may have its own key. A
+   * branch that leaves an end to the others may not.
    */
   private static boolean differ(Block block, Query query) {
     List<Expr> calls = callsIn(block);
@@ -45,7 +46,8 @@ public final class PageKeys {
             default -> List.of();
           };
       if (!calls.isEmpty()
-          && branches.stream().mapToInt(each -> callsIn(each).size()).sum() == calls.size()) {
+          && branches.stream().mapToInt(each -> callsIn(each).size()).sum() == calls.size()
+          && branches.stream().noneMatch(each -> comparesOneEnd(each, query))) {
         return branches.stream().anyMatch(each -> differ(each, query));
       }
     }
@@ -57,6 +59,15 @@ public final class PageKeys {
     return !candidates.isEmpty()
         && candidates.getFirst().stream()
             .noneMatch(key -> candidates.stream().allMatch(keys -> keys.contains(key)));
+  }
+
+  private static boolean comparesOneEnd(Block block, Query query) {
+    List<Expr> calls = comparisonsOfEnds(callsIn(block), query);
+    return calls.stream().allMatch(call -> reads(call, ENDS, query))
+        && ENDS.stream()
+                .filter(end -> calls.stream().anyMatch(call -> reads(call, List.of(end), query)))
+                .count()
+            == 1;
   }
 
   private static List<Expr> callsIn(Block block) {

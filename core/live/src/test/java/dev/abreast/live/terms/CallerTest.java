@@ -53,6 +53,14 @@ final class CallerTest {
           [COUNT { (p)-[:KNOWS]->() }, p.id] @ [COUNT { (p)<-[:KNOWS]-() }, p.id]
           [x IN p.tags | x + 1]             @ [x IN p.tags | x + 2]
           [(p)-->(a)-->(b) | a.id]          @ [(p)-->(a)-->(b) | b.id]
+          head(COLLECT { MATCH (p)-->(t) RETURN t.n ORDER BY t.n DESC LIMIT 1 }) @ head(COLLECT { MATCH (p)-->(t) RETURN t.n ORDER BY t.n LIMIT 1 })
+          head(COLLECT { MATCH (p)-->(t) RETURN t.n ORDER BY t.n SKIP 1 LIMIT 1 }) @ head(COLLECT { MATCH (p)-->(t) RETURN t.n ORDER BY t.n SKIP 2 LIMIT 1 })
+          head(COLLECT { MATCH (p)-->(t) RETURN max(t.n) }) @ head(COLLECT { MATCH (p)-->(t) RETURN min(t.n) })
+          COUNT { MATCH (p)-->(t) RETURN DISTINCT t.n } @ COUNT { MATCH (p)-->(t) RETURN t.n }
+          COUNT { MATCH (p)-->(t) WITH t WHERE t.n > 1 RETURN t } @ COUNT { MATCH (p)-->(t) WITH t WHERE t.n > 2 RETURN t }
+          COUNT { UNWIND p.tags AS t RETURN t } @ COUNT { UNWIND p.notes AS t RETURN t }
+          COUNT { OPTIONAL MATCH (p)-->(t) } @ COUNT { MATCH (p)-->(t) }
+          COUNT { MATCH (p)-->(t) RETURN t UNION MATCH (p)<--(t) RETURN t } @ COUNT { MATCH (p)-->(t) RETURN t UNION ALL MATCH (p)<--(t) RETURN t }
           """)
   void aStoredLongListIsServedOnlyIfItHasOneKey(String key, String other) {
     String list =
@@ -67,6 +75,19 @@ final class CallerTest {
       assertThatThrownBy(() -> callStored(text))
           .hasMessageContainingAll("\"list\" must be defined again", "the same key");
     }
+  }
+
+  @Test
+  void branchesThatCompareOneEndEachHaveTwoKeys() {
+    String text =
+        """
+        CALL () {
+          MATCH (p:P) WHERE sortsAfter([p.name, p.id], $after) RETURN p.id AS id
+          UNION ALL
+          MATCH (p:P) WHERE NOT sortsAfter([p.title, p.id], $until) RETURN p.id AS id
+        } RETURN id LIMIT $limit\
+        """;
+    assertThatThrownBy(() -> callStored(text)).hasMessageContaining("the same key");
   }
 
   private static Member callStored(String text) {
