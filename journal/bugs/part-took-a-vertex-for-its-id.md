@@ -16,4 +16,4 @@ The cut takes only a list of stored properties, or of a type that can hold no ve
 `NeighboursTest.queriesUnderPolicies`.
 
 ## Cost
-A list whose elements have no known type, such as a `coalesce` of two properties, is no longer shared by element.
+A list whose elements have no known type, such as a `coalesce` of two properties, was no longer shared by element, until [the test followed them further](consoles-stopped-sharing-their-teams-totals.md).

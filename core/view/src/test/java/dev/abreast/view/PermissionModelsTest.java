@@ -36,6 +36,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The usual models of permission on a graph whose edges have known ends, where views drop the tests
@@ -251,6 +252,50 @@ final class PermissionModelsTest {
         assertThat(parts.getFirst()).as(policy).containsAnyElementsOf(parts.getLast());
       }
     });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RETURN t",
+        "UNWIND [t] AS key RETURN key",
+        "RETURN coalesce(t.none, t)",
+        "RETURN t AS key UNION MATCH (f:Folder {id: 1}) RETURN f.none AS key"
+      })
+  void aListOfVerticesShowsNoRowOfTheirIds(String ending) {
+    try (var world = new World(1, Map.of("Doc", inList(ending)))) {
+      world.write(
+          List.of(
+              link("User", 0L, "MEMBER", "Team", 1L, Map.of()),
+              put("Doc", 0L, Map.of("team", 1L))));
+      Watched view = world.watch(world.key(member("MATCH (d:Doc) RETURN count(*)", 0, 1)), true);
+      assertThat(view.catchUp().rows()).containsExactly(List.of(0L));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UNWIND t.keys AS key RETURN key",
+        "RETURN coalesce(t.key, t.id)",
+        "RETURN t.id AS key UNION MATCH (f:Folder {id: 1}) RETURN f.team AS key"
+      })
+  void aListOfStoredValuesHasAPartForEach(String ending) {
+    try (var world = new World(1, Map.of("Doc", inList(ending)))) {
+      List<Change> changes = new ArrayList<>();
+      changes.add(link("User", 0L, "MEMBER", "Team", 1L, Map.of()));
+      changes.add(put("Team", 1L, Map.of("keys", List.of(1L, 2L))));
+      LongStream.range(100, 150).forEach(id -> changes.add(put("Doc", id, Map.of("team", 1L))));
+      world.write(changes);
+      Member query = member("MATCH (d:Doc) RETURN d.kind, count(*)", 0, 1);
+      Watched view = world.watch(world.key(query), true);
+      assertThat(view.catchUp().toMemberResult()).isEqualTo(world.expected(query));
+      assertThat(view.view.parts()).hasSizeBetween(1, 4);
+    }
+  }
+
+  private static String inList(String ending) {
+    return "this.team IN COLLECT { MATCH " + ME + "-[:MEMBER]->(t:Team) " + ending + " }";
   }
 
   @Test
