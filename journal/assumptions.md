@@ -223,8 +223,8 @@ Its first three failures on the mended code were its own. In a console's own tex
 | [Ranks around an origin](ranks-around-an-origin.md) | a view has one scale for texts | `Cutoff.rankToKeep`, which alone gives a shortlist its ranks |
 | One search of ranges for a part's views | they read its columns alike | a `RangeIndex` for each list of kinds. There are at most as many as a part's plans have had |
 | Later parts | no variable is bound twice | `LaterParts.madeUpBy` |
-| A part for each value | the value is no vertex | `ValueCuts.isPlain` and `listsPlainValues` |
-| A sieve's region | it may take in too much | `Region.widenedTo`, at 64 spans. `WatchIndex.sharedBytes` counts sieves and boxes |
+| A part for each value | the value is no vertex | `ValueCuts.isPlain` and `isPlainIn` |
+| A sieve's region | it may take in too much | `Region.widenedTo`, at 64 spans. A sieve counts for one view that holds it. `WatchIndex.sharedBytes` counts the boxes, and the sieves whose payer has left |
 | A row view's copies of rows | they fit in memory | `RowFrame.keep`, which hands over past 2 MiB |
 | [A commit's user](repeats-and-users.md), in the clients | issuer, subject and role tell users apart | the protocol cases of `tokens.json`. Each open commit refers to one name |
 | [A feed's integers](bugs/mirror-turns-integers-into-doubles.md), in JavaScript | a node writes every double with a point or an exponent | `ValueJson.writeDouble`. It keeps one copy of a `set`, while the consumer holds that `set` |

@@ -17,4 +17,4 @@ We first thought of charging each holder. But thousands of views may share a sie
 The scenes `LONG_FILTERS` and `FILTERS_OF_MANY_HUBS` of `HeapAccountTest`.
 
 ## Cost
-A node counts more memory for the same views, and so is full a little sooner. No single client is charged for this part.
+A node counts more memory for the same views, and so is full a little sooner. No single client was charged for this part, which [let one shut out the others](sieves-of-one-view-shut-out-the-others.md).

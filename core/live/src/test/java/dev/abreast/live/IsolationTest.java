@@ -388,6 +388,34 @@ final class IsolationTest {
   }
 
   @Test
+  void aViewWithALargeSieveForEachRowLeavesRoomForOthers() {
+    long limit = 16 << 20;
+    try (var node =
+        new TestNode(new LiveOptions(9999, limit, limit / 4, 1 << 24, TIGHT.pacing()))) {
+      node.commit("{'put':['Carrier',1]}");
+      for (int i = 0; i < 2500; i++) {
+        node.apply(
+            "{'put':['Depot',%d],'set':{'opens':%d}}".formatted(i, i),
+            "{'put':['Load',%d],'set':{'due':-1,'zone':0}}".formatted(i),
+            "{'link':[['Carrier',1],'HAS',['Depot',%d]]}".formatted(i),
+            "{'link':[['Depot',%d],'HOLDS',['Load',%d]]}".formatted(i, i));
+      }
+      node.settle();
+      String query =
+          "MATCH (:Carrier {id: 1})-[:HAS]->(d:Depot)-[:HOLDS]->(l:Load)"
+              + " WHERE l.zone IN $zones AND l.due > d.opens RETURN l.id";
+      List<Long> zones = Stream.iterate(0L, zone -> zone + 7).limit(60).toList();
+      Screen greedy = node.connect();
+      greedy.subscribe(1, Map.of("m", new Member(query, Map.of("zones", zones))));
+      node.settle();
+
+      assertThat(refusals(greedy)).singleElement().asString().contains("to watch its conditions");
+      assertThat(watch(node, Map.of("fuel", fuelOf(1))).state(1)).isNotNull();
+      assertThat(node.engine.stats().memoryBytes()).isLessThan(limit / 16);
+    }
+  }
+
+  @Test
   void waitingModifiesCountWithTheNamesThatTheyDrop() {
     try (var node = loaded(LiveOptions.forHeap(64 << 20))) {
       Screen screen = node.connect();

@@ -7,7 +7,9 @@ import dev.abreast.live.budget.Account;
 import dev.abreast.live.budget.RequestMemory;
 import dev.abreast.live.context.Context;
 import dev.abreast.live.cut.Version;
+import dev.abreast.live.terms.Refusals;
 import dev.abreast.model.AbreastException;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Member;
 import dev.abreast.view.Result;
 import dev.abreast.view.View;
@@ -15,6 +17,7 @@ import dev.abreast.view.pipeline.Footprint;
 import dev.abreast.view.terms.ViewKey;
 import dev.abreast.view.watch.Relay;
 import dev.abreast.view.watch.Sieve;
+import dev.abreast.view.watch.Sieves;
 import dev.abreast.view.watch.WatchIndex;
 import dev.abreast.view.watch.Watches;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -31,7 +34,7 @@ final class Runner implements Watches {
   /** The mean cost of an entry in the watch index. */
   private static final int BYTES_A_WATCH = 24;
 
-  /** The same for holding a sieve. The index counts the sieve itself. */
+  /** The same for holding a sieve. The sieve itself is charged to one of its holders. */
   private static final int BYTES_A_SIEVE = 64;
 
   private static final int MOST_ENDED = 1024;
@@ -40,6 +43,7 @@ final class Runner implements Watches {
   private final ViewKey key;
   private final Member member;
   private final int id;
+  private final Sieves.Payer payer = new Sieves.Payer();
 
   /** Who is charged for its memory: at first the client that opened it. */
   private Account client;
@@ -152,7 +156,7 @@ final class Runner implements Watches {
       return NO_SIEVE;
     }
     sieves++;
-    return context.watches.sieves.hold(sieve);
+    return context.watches.sieves.hold(sieve, payer);
   }
 
   @Override
@@ -205,7 +209,7 @@ final class Runner implements Watches {
       endedWatches = null;
     }
     if (releasedSieves != null) {
-      releasedSieves.forEach(context.watches.sieves::release);
+      releasedSieves.forEach((int sieve) -> context.watches.sieves.release(sieve, payer));
       releasedSieves = null;
     }
   }
@@ -246,7 +250,10 @@ final class Runner implements Watches {
         running.memoryBytes()
             + memberBytes
             + watches * BYTES_A_WATCH
-            + (long) sieves * BYTES_A_SIEVE;
+            + (long) sieves * BYTES_A_SIEVE
+            + payer.bytes();
+    // Hidden rows may add sieves, so a limit that held on an idle node too would count them.
+    boolean hasTooManySieves = payer.bytes() > context.options.memberMemoryBytes();
     if (standIn != null) {
       client = context.memory.relieve(client, standIn, chargedBytes);
     }
@@ -254,12 +261,22 @@ final class Runner implements Watches {
       chargedBytes =
           context.memory.charge(
               client, chargedBytes, hasEnded ? bytes : Math.max(bytes, chargedBytes));
+      if (hasTooManySieves && context.memory.isFullFor(client)) {
+        throw new AbreastException(Refusals.outOfMemory());
+      }
     } catch (AbreastException noRoom) {
       // Nothing counts what it has built, so that must not wait for the view to be dropped.
       close();
-      throw noRoom;
+      throw hasTooManySieves ? tooManySieves() : noRoom;
     }
     return bytes;
+  }
+
+  private AbreastException tooManySieves() {
+    return new AbreastException(
+        ErrorCode.TOO_EXPENSIVE,
+        "the query needs more than %d MiB to watch its conditions; filter its rows earlier, or shorten its lists"
+            .formatted(context.options.memberMemoryBytes() >> 20));
   }
 
   /**

@@ -22,7 +22,7 @@ public final class Sieve {
   /** A sieve keeps no more of a region. That is all which one entry may be filed under. */
   private static final int MOST_SPANS = 64;
 
-  private static final int OWN_BYTES = 160;
+  private static final int OWN_BYTES = 168;
 
   /** With its interval, its measure and its place in the flat form. */
   private static final int SPAN_BYTES = 144;
@@ -63,10 +63,12 @@ public final class Sieve {
 
   private final int hash;
 
-  /** Both belong to {@link Sieves}. */
+  /** These four belong to {@link Sieves}. */
   int number;
 
   int holders;
+  Sieves.@Nullable Payer payer;
+  int holdsOfPayer;
 
   /** Whether its last verdict was dear. It is only a hint, so races don't matter. */
   boolean isDear;

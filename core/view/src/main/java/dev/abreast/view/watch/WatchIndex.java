@@ -50,9 +50,9 @@ public final class WatchIndex {
     return new WatchIndex(sieves, interest, 1);
   }
 
-  /** The memory of its sieves, and of filing watches by them. Views share those in any way. */
+  /** The memory of the sieves that have no payer, and of filing watches by their sieves. */
   public long sharedBytes() {
-    return sieves.bytes() + filedBytes.get();
+    return sieves.unpaidBytes() + filedBytes.get();
   }
 
   /** Adds a watch. The view's id is positive, and the mask is not 0. */
