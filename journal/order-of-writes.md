@@ -23,8 +23,13 @@ A new team with its first admin and a new user who joins a stored team are the s
 | Test whether the group would vouch for a copy of itself | A condition that ties its variables to `this` fails for every copy, so the test sees nothing. It errs on the unsafe side for a spelling that nobody foresaw |
 | Make reads of the element's own changed values fail | An error on one path hides the element, so an admin could not promote a colleague whom the pattern passes |
 
-So two things remain that depend on the text, and both refuse what they don't recognise. A pattern finds what has yet to pass only from a vertex that `this` determines. And an edge vouches for itself only if the caller is on the side of its other end.
-That is so if that end has a claim for a value and the new one doesn't, or if the condition would allow the same edge from a blank vertex. A new vertex whose id is a claim is taken for the caller, and founds nothing.
+So two things remain that depend on the text, and both refuse what they don't recognise. A pattern finds what has yet to pass only from a vertex that `this` determines, not by way of the caller, and only through new vertices.
+And the caller is known by the condition's own tests of claims, which are run on a vertex.
+
+The rest is decided on the data. A founding is refused if its stored end gains a right: a label's condition, or a tail of one or of the edge's own, that holds for that end only with the edge.
+It is also refused if the new end is the caller, which is so if the condition still holds once all claims but that end's own are null. If no claim singles out either end, any blank vertex must do in place of the stored one.
+
+Our first rule took any vertex with a claim's value for the caller's side. It [was wrong in both directions](bugs/new-team-took-a-stored-row.md), since a tenant's claim is on every row.
 
 We first guessed that the old rule against rounds still held, which said that their work is quadratic. It was, for a new team with 1,000 members, until an end was tried as soon as one of its edges had passed, and only the edges that had passed were copied.
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +61,7 @@ public final class UntypedParameters {
             .forEach(trusted::add);
         typed.addAll(without(compared.tested(), fixed));
         for (Set<String> alike : compared.linked()) {
-          if (Collections.disjoint(alike, fixed)) {
+          if (alike.stream().noneMatch(name -> isWithin(name, fixed))) {
             linked.add(alike);
           } else {
             typed.addAll(without(alike, fixed));
@@ -70,18 +71,33 @@ public final class UntypedParameters {
     }
     for (int known = 0; known != typed.size(); ) {
       known = typed.size();
-      linked.stream().filter(alike -> !Collections.disjoint(alike, typed)).forEach(typed::addAll);
+      linked.stream()
+          .filter(alike -> alike.stream().anyMatch(name -> isWithin(name, typed)))
+          .forEach(typed::addAll);
     }
-    trusted.removeAll(typed);
-    return trusted;
+    return trusted.stream()
+        .filter(name -> !isWithin(name, typed))
+        .map(UntypedParameters::wholeOf)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Whether it is one of these, or a part of one. */
+  private static boolean isWithin(String name, Set<String> wholes) {
+    return wholes.stream().anyMatch(whole -> (name + ".").startsWith(whole + "."));
+  }
+
+  private static String wholeOf(String name) {
+    return name.replaceFirst("\\..*", "");
   }
 
   private static boolean converts(Definition.Write write, String parameter) {
     return write.commit().changes().stream()
         .anyMatch(change ->
             change instanceof Change.Cypher(Member statement)
-                && !statement.params().containsKey(parameter)
-                && convertedBy(statement.query()).contains(parameter));
+                && !statement.params().containsKey(wholeOf(parameter))
+                && convertedBy(statement.query()).stream()
+                    .anyMatch(name ->
+                        isWithin(name, Set.of(parameter)) || isWithin(parameter, Set.of(name))));
   }
 
   private static Set<String> convertedBy(String statement) {
@@ -99,7 +115,7 @@ public final class UntypedParameters {
   }
 
   private static List<String> without(Set<String> names, Set<String> others) {
-    return names.stream().filter(name -> !others.contains(name)).toList();
+    return names.stream().filter(name -> !isWithin(name, others)).toList();
   }
 
   private static ComparedParameters comparedIn(Text text) {

@@ -27,6 +27,7 @@ class UntypedParametersTest {
         "UNWIND $start AS slot MATCH (s:Shift) WHERE slot.from < s.end",
         "MATCH (s:Shift) WHERE any(x IN $start WHERE x[0] < s.end)",
         "MATCH (s:Shift) WHERE NOT coalesce($start, 0) >= s.end",
+        "MATCH (s:Shift) WHERE $start - duration('PT15M') < s.end",
         "WITH 1 AS s WHERE $start > 24"
       })
   void aGuardThatWantsNoRowMayNotTrustAType(String rows) {
@@ -57,7 +58,13 @@ class UntypedParametersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"$start < $end", "0 <= $start", "t.open OR 0 <= $start < $end"})
+  @ValueSource(
+      strings = {
+        "$start < $end",
+        "$start.hour >= 6 AND $start < $end",
+        "0 <= $start",
+        "t.open OR 0 <= $start < $end"
+      })
   void aTestThatTextPassesDoesNotCount(String test) {
     assertThat(faultOf(some("MATCH (t:Truck) WHERE " + test + " RETURN t"), FREE)).contains("$end");
   }
@@ -85,7 +92,8 @@ class UntypedParametersTest {
   void anEqualityCountsIfAStatementMakesANumberOfTheText() {
     List<Guard> free =
         List.of(new Guard.None(new Member("MATCH (b:Booking {day: $day}) RETURN b")));
-    for (String day : List.of("toInteger($day)", "$day")) {
+    for (String day :
+        List.of("toInteger($day)", "toIntegerOrNull($day)", "toString($day)", "$day")) {
       Change book = new Change.Cypher(new Member("CREATE (:Booking {day: " + day + "})"));
 
       String fault =
@@ -93,6 +101,16 @@ class UntypedParametersTest {
 
       assertThat(fault == null).isEqualTo(day.equals("$day"));
     }
+  }
+
+  @Test
+  void aTestOfOnePartSaysNothingOfAnother() {
+    Guard free = new Guard.None(new Member("MATCH (s:Shift) WHERE $shift.start < s.end RETURN s"));
+
+    assertThat(faultOf(some("MATCH (t:Truck {id: $shift.truck}) RETURN t"), free))
+        .contains("$shift");
+    assertThat(faultOf(some("MATCH (t:Truck) WHERE t.opens <= $shift.start RETURN t"), free))
+        .isNull();
   }
 
   private static Guard some(String query) {

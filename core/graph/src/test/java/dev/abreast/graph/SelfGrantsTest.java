@@ -140,6 +140,9 @@ final class SelfGrantsTest {
   @ValueSource(
       strings = {
         "EXISTS { MATCH (me:User {id: $auth.sub}) WHERE me:Admin OR (me = this AND NOT me:Admin) }",
+        "EXISTS { MATCH (me:User {id: $auth.sub}) WHERE CASE WHEN me:Admin THEN true ELSE me = this END }",
+        "EXISTS { MATCH (me:User {id: $auth.sub}) WHERE NOT (NOT me:Admin AND (me <> this OR me:Admin)) }",
+        "EXISTS { MATCH (me:Admin {id: $auth.sub}) RETURN me UNION MATCH (me {id: $auth.sub}) WHERE me = this AND NOT me:Admin RETURN me }",
         "COUNT { MATCH (me:User {id: $auth.sub}) WHERE me:Admin OR (me.id = this.id AND NOT me:Admin) } > 0",
         "(this.id = $auth.sub AND NOT EXISTS { (:Admin {id: $auth.sub}) }) OR EXISTS { (:Admin {id: $auth.sub}) }",
         "(this.id = $auth.sub AND NOT EXISTS { (this:Admin) }) OR EXISTS { ({id: $auth.sub})-[:IN*0..1]->(:Admin) }"
@@ -192,6 +195,12 @@ final class SelfGrantsTest {
         "EXISTS { MATCH (u:User {id: $auth.sub}) MATCH (this)-[:AT]->(d) MATCH (u)-[:IN]->()-[:SEES]->(d) }",
         "this.depot IN [" + ME + "-[:IN]->()-[:SEES]->(d:Depot) | d.id]",
         "$auth.sub IN [(this)-[:AT]->()<-[:SEES]-()<-[:IN]-(u) | u.id]",
+        "$auth.sub IN COLLECT { MATCH (this)-[:AT]->()<-[:SEES]-()<-[:IN]-(u) RETURN DISTINCT u.id }",
+        "any(x IN [(this)-[:AT]->()<-[:SEES]-()<-[:IN]-(u) | u.id] WHERE x = $auth.sub)",
+        "NOT isEmpty([(this)-[:AT]->()<-[:SEES]-()<-[:IN]-" + ME + " | 1])",
+        "NOT EXISTS { MATCH (this)-[:AT]->(d) WHERE NOT (d)<-[:SEES]-()<-[:IN]-" + ME + " }",
+        "EXISTS { UNWIND [$auth.sub] AS me MATCH (this)-[:AT]->()<-[:SEES]-()<-[:IN]-({id: me}) }",
+        "EXISTS { WITH $auth.sub AS me MATCH (this)-[:AT]->()<-[:SEES]-()<-[:IN]-({id: me}) }",
         "(this)-[:AT]->()<-[:SEES|IN*1..3]-" + ME
       })
   void rowsDoNotGoToOthersWithAReadOnlyVertex(String condition) {
@@ -214,12 +223,83 @@ final class SelfGrantsTest {
     String seen = "(this)<-[:SEES]-" + ME;
     String leave = "MATCH (:User {id: 'eve'})-[e]->() DELETE e";
 
-    for (String writable : List.of(seen, "false")) {
-      define(new Definition.Policy(false, "Depot", seen, writable), type("SEES", anyone));
-      assertRefused(leave, "leave a vertex to others");
-    }
+    define(new Definition.Policy(false, "Depot", seen, seen), type("SEES", anyone));
+    assertRefused(leave, "leave a vertex to others");
+    define(new Definition.Policy(false, "Depot", seen, "false"), type("SEES", anyone));
+    assertRefused(
+        "MATCH (:User {id: 'eve'})-[e]->(d) DELETE e CREATE (:User)-[:SEES]->(d)",
+        "leave a vertex to others");
     define(label("Depot", seen), type("SEES", "startNode(this).id = $auth.sub"));
     assertAllowed(leave);
+  }
+
+  @Test
+  void aConsoleMayStopSeeingWhatItCouldNotWrite() {
+    store.run("CREATE (:User {id: 'eve'})-[:SEES]->(:Depot)<-[:SEES]-(:User {id: 'bo'})");
+    define(
+        new Definition.Policy(false, "Depot", "(this)<-[:SEES]-" + ME, "false"),
+        type("SEES", "true"));
+
+    assertAllowed("MATCH (:User {id: 'eve'})-[e]->() DELETE e");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MATCH " + ME + "-[:IN]->(g) WHERE (g)<-[:TO]-(:Grant {on: this.on})",
+        "MATCH " + ME + "-[:IN]->(g) WITH g AS h MATCH (h)<-[:TO]-(:Grant {on: this.on})",
+        "UNWIND [" + ME + "-[:IN]->(g) | g] AS h MATCH (h)<-[:TO]-(:Grant {on: this.on})",
+        "MATCH " + ME + "-[:IN]->(g) MATCH (h)<-[:TO]-(:Grant {on: this.on}) WHERE h = g"
+      })
+  void aTeamThatIsFoundFromTheCallerLeadsToNothingNew(String search) {
+    store.run("CREATE (:User {id: 'eve'})");
+    define(label("Grant", "EXISTS { " + search + " }"));
+
+    assertRefused(
+        "MATCH (u:User) CREATE (u)-[:IN]->(:Team)<-[:TO]-(:Grant {on: 1})", "grant itself");
+  }
+
+  @Test
+  void aNewTeamTakesNoStoredRole() {
+    store.run("CREATE (:User {id: 'eve'}), (:Role {id: 'super'})");
+    define(
+        type(
+            "HAS",
+            "EXISTS { MATCH "
+                + ME
+                + "-[:IN]->(t)-[:HAS]->(:Role {id: 'super'}) WHERE t = startNode(this) }"));
+
+    assertRefused("MATCH (u:User), (r:Role) CREATE (u)-[:IN]->(:Team)-[:HAS]->(r)", "grant itself");
+  }
+
+  @Test
+  void anAdminMayStepDownToAnotherListedRole() {
+    store.run("CREATE (:User {id: 'eve', role: 'admin'})");
+    define(
+        label(
+            "User",
+            "EXISTS { MATCH (u:User {id: $auth.sub}) WHERE u.role = 'admin' OR u.role = 'editor' }"));
+
+    assertAllowed("MATCH (u:User) SET u.role = 'editor'");
+  }
+
+  @Test
+  void theEndOfAFoundEdgeHasItsOldValues() {
+    store.run("CREATE (:User {id: 'eve', level: 1})-[:AT]->(:Org)");
+    define(
+        label("User", "EXISTS { MATCH (this)-[r:AT]->() WHERE startNode(r).level >= this.level }"));
+
+    assertRefused("MATCH (u:User) SET u.level = 9", "grant itself");
+    assertAllowed("MATCH (u:User) SET u.level = 0");
+  }
+
+  @Test
+  void aNewAdminDoesNotAppointItself() {
+    define(label("Admin", "(this)-[:BY*1..3]->(:Admin {id: $auth.sub})"));
+
+    assertRefused("CREATE (a:Admin {id: 'eve'})-[:BY]->(a)", "grant itself");
+    store.run("CREATE (:Admin {id: 'eve'})");
+    assertAllowed("MATCH (a:Admin) CREATE (:Admin)-[:BY]->(a)");
   }
 
   private static Definition label(String name, String writable) {

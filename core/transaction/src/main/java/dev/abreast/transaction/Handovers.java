@@ -5,11 +5,14 @@ import dev.abreast.model.VertexId;
 import dev.abreast.transaction.Data.Vertex;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,7 @@ final class Handovers {
   private final WriteConditions rules;
   private final Budget budget;
   private final Map<VertexId, Set<Side>> unlinked = new LinkedHashMap<>();
+  private final Map<VertexId, Set<String>> linked = new HashMap<>();
   private final List<Loss> losses = new ArrayList<>();
 
   Handovers(WriteConditions rules, Budget budget) {
@@ -44,6 +48,13 @@ final class Handovers {
   void noteUnlinked(EdgeId id) {
     note(id.from(), new Side(id.type(), true));
     note(id.to(), new Side(id.type(), false));
+  }
+
+  /** Takes each edge that the commit creates or changes, after all that it deletes. */
+  void noteLinked(EdgeId id) {
+    Stream.of(id.from(), id.to())
+        .filter(unlinked::containsKey)
+        .forEach(end -> linked.computeIfAbsent(end, _ -> new HashSet<>()).add(id.type()));
   }
 
   private void note(VertexId end, Side side) {
@@ -64,6 +75,11 @@ final class Handovers {
   }
 
   private void findLoss(Judge after, Vertex end, List<String> labels, Set<Side> sides, Rule rule) {
+    // What the caller could only see is handed over just if the same commit passes it on.
+    if (!rule.equals(rules.labels.get(rule.name))
+        && linked.getOrDefault(end.id(), Set.of()).stream().noneMatch(rule.patterns::follows)) {
+      return;
+    }
     List<Program> conditions = new ArrayList<>();
     if (labels.contains(rule.name)) {
       if (after.holds(rule.condition, end)) {

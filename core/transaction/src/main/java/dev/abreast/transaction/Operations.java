@@ -90,7 +90,10 @@ final class Operations {
     }
     budget.tick((long) Math.min(ticksAhead(function, values), Integer.MAX_VALUE));
     budget.requireRoom(bytesAhead(function, values));
-    return budget.weighNew(function.apply(values, run.reader, run.edition));
+    Object result = budget.weighNew(function.apply(values, run.reader, run.edition));
+    return function == ScalarFunction.START_NODE || function == ScalarFunction.END_NODE
+        ? run.reader.unproposed(result)
+        : result;
   }
 
   /** What a call needs, if that may be far more than its arguments take. */

@@ -92,6 +92,13 @@ final class Reader implements GraphReader {
     proposal = written;
   }
 
+  /** The same value, as a pattern would find it in the data. */
+  @Nullable Object unproposed(@Nullable Object value) {
+    return value instanceof Vertex vertex && proposedFor(vertex) != null
+        ? new Vertex(vertex.handle(), vertex.id())
+        : value;
+  }
+
   /** No listing has such an edge. */
   boolean isProposed(Edge edge) {
     return proposedFor(edge) != null;

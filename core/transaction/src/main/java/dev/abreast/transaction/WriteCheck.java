@@ -182,6 +182,7 @@ final class WriteCheck {
       if (edge != null) {
         test(edge, after);
         noteReading(edge, Stream.ofNullable(rules.types.get(edge.type())), List.of());
+        handovers.noteLinked(id);
         noteEnd(edge.from(), after);
         noteEnd(edge.to(), after);
       }

@@ -155,7 +155,8 @@ final class WriteOrder {
 
   /**
    * A pattern that finds the written element reads its old values, and reads the new ones once the
-   * commit is made. One alternative of an OR may not stand in for another across that change.
+   * commit is made. One alternative of an OR or the like may not stand in for another across that
+   * change.
    */
   private boolean keepsItsReason(Pending next, Rule rule, Sketch graph) {
     Written before = next.before;
@@ -224,7 +225,7 @@ final class WriteOrder {
     if (namesOther && !isSingledOut) {
       return true;
     }
-    if (!isCreated(other.id()) && gains(other, edge.type(), graph)) {
+    if (!isCreated(other.id()) && gains(other, rule, graph)) {
       return false;
     }
     // The right comes from beyond the root if the root's own claims are not enough for it.
@@ -237,17 +238,18 @@ final class WriteOrder {
             || holdsForStranger(next, root, other, graph, step));
   }
 
-  /** Whether a graph makes a stored vertex the caller's, or the rows that follow it. */
-  private boolean gains(Vertex stored, String type, Sketch graph) {
+  /** Whether a new edge makes a stored vertex the caller's, or the rows or edges that follow it. */
+  private boolean gains(Vertex stored, Rule ofEdge, Sketch graph) {
     List<String> labels = after.labelsOf(stored);
-    return rules.owning.stream()
-        .filter(rule -> rule.patterns.follows(type))
-        .flatMap(rule ->
-            Stream.concat(
-                labels.contains(rule.name) ? Stream.of(rule.condition) : Stream.empty(),
-                rule.tails().stream()
-                    .filter(it -> it.mayStartAt(labels))
-                    .map(Rule.Tail::condition)))
+    List<Rule> owning =
+        rules.owning.stream().filter(rule -> rule.patterns.follows(ofEdge.name)).toList();
+    Stream<Rule.Tail> tails =
+        Stream.concat(
+            owning.stream().flatMap(rule -> rule.tails().stream()),
+            ofEdge.tails().stream().filter(tail -> tail.shape().readsId()));
+    return Stream.concat(
+            owning.stream().filter(rule -> labels.contains(rule.name)).map(rule -> rule.condition),
+            tails.filter(tail -> tail.mayStartAt(labels)).map(Rule.Tail::condition))
         .anyMatch(each -> !holdsFor(each, stored, passed) && holdsFor(each, stored, graph));
   }
 

@@ -21,10 +21,12 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one guard does with its caller's parameters as they were given. A comparison by order is
- * null if its sides differ in type, which makes a guard hold that wants it to be false.
+ * null if its sides differ in type, which makes a guard hold that wants it to be false. A part of a
+ * parameter has a name of its own, such as {@code shift.start}.
  *
  * @param trusted the parameters whose wrong type could make the guard hold
  * @param equated those for which it could hold since a value of the wrong type equals nothing
@@ -37,7 +39,7 @@ public record ComparedParameters(
       EnumSet.range(BinaryOperator.LESS, BinaryOperator.GREATER_OR_EQUAL);
 
   private static final Set<ScalarFunction> CONVERSIONS =
-      EnumSet.of(ScalarFunction.TO_INTEGER, ScalarFunction.TO_FLOAT);
+      EnumSet.range(ScalarFunction.TO_STRING, ScalarFunction.TO_BOOLEAN_LIST);
 
   /** Those that give back an argument or a part of it, whatever type that has. */
   private static final Set<ScalarFunction> SELECTIONS =
@@ -62,7 +64,7 @@ public record ComparedParameters(
         List.copyOf(finder.linked));
   }
 
-  /** The parameters that a statement makes numbers of, and so takes as text too. */
+  /** The parameters that a statement converts, and so takes with another type too. */
   public static Set<String> convertedBy(WritingQuery statement) {
     Set<String> converted = new HashSet<>();
     var finder =
@@ -232,18 +234,41 @@ public record ComparedParameters(
         case Expr.Parameter parameter ->
             Stream.ofNullable(guard.nameOf(parameter)).filter(name -> !Query.isClaim(name));
         case Variable variable -> heldBy(variable).stream();
+        case Expr.Property(Expr whole, String name) -> partOf(whole, name);
+        case Expr.Call(var function, var arguments)
+            when function == ScalarFunction.INDEX && constantOf(arguments.getLast()) != null ->
+            partOf(arguments.getFirst(), String.valueOf(constantOf(arguments.getLast())));
+        case Expr.Binary(var operator, Expr time, Expr span)
+            when operator == BinaryOperator.SUBTRACT && isDuration(span) ->
+            givenIn(time);
         case Expr.Call(var function, var arguments) when SELECTIONS.contains(function) ->
             givenIn(arguments.getFirst());
         case Expr.Binary(var operator, _, _) when operator == BinaryOperator.ADD ->
             givenInEach(value.children());
-        case Expr.Property _, Expr.Coalesce _, Expr.ListOf _, Expr.MapOf _ ->
-            givenInEach(value.children());
+        case Expr.Coalesce _, Expr.ListOf _, Expr.MapOf _ -> givenInEach(value.children());
         case Expr.Comprehension loop -> givenIn(loop.result());
         case Expr.Case(_, var branches, Expr otherwise) ->
             Stream.concat(
                 givenInEach(branches.stream().map(Expr.When::result).toList()), givenIn(otherwise));
         default -> Stream.empty();
       };
+    }
+
+    private Stream<String> partOf(Expr whole, String key) {
+      return givenIn(whole).map(name -> name + "." + key);
+    }
+
+    /** Only a time can lose one, but a time of any type can. */
+    private boolean isDuration(Expr value) {
+      Object known = constantOf(value);
+      return known == null
+          ? value instanceof Expr.Call call && call.function() == ScalarFunction.DURATION
+          : !(known instanceof Number);
+    }
+
+    private @Nullable Object constantOf(Expr value) {
+      Expr written = value instanceof Expr.Parameter given ? guard.asWritten(given) : value;
+      return written instanceof Expr.Literal literal ? literal.value() : null;
     }
 
     private Stream<String> givenInEach(List<Expr> values) {

@@ -24,10 +24,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the patterns of one policy's condition can find. A pattern starts at its anchors: the
- * vertices that the tested element, or an earlier clause, determines.
+ * vertices that the tested element determines, directly or in an earlier clause.
  */
 public final class PolicyPatterns {
   /** The functions that come to an edge's vertices with no pattern. */
@@ -57,6 +58,12 @@ public final class PolicyPatterns {
   /** The vertices that a pattern searches for, which a later one may start from. */
   private final Set<Variable> searched = new HashSet<>();
 
+  /** Those of them that it tests against a claim. */
+  private final Set<Variable> callers = new HashSet<>();
+
+  /** The variables that {@code this} doesn't determine, or only by way of the caller. */
+  private final Set<Variable> loose = new HashSet<>();
+
   private final CheckedQuery condition;
   private final boolean isOfEdges;
   private final Query grounded;
@@ -69,13 +76,11 @@ public final class PolicyPatterns {
         new Traversal() {
           @Override
           Clause.Match match(Clause.Match match) {
-            match.nodes().stream()
-                .filter(node -> !isAnchor(node, match))
-                .forEach(node -> searched.add(node.variable()));
             return grounded(super.match(match));
           }
         };
     Parts.of(condition.shape()).forEach(this::note);
+    noteSearches();
     findsAnyLabel = readsEnds(condition.shape());
     grounded = this.condition.with(traversal.block(condition.shape()));
   }
@@ -91,6 +96,85 @@ public final class PolicyPatterns {
           noteSought(value, list);
       default -> {}
     }
+  }
+
+  private void noteSearches() {
+    var traversal =
+        new Traversal() {
+          @Override
+          Clause clause(Clause clause) {
+            switch (clause) {
+              case Clause.Match match -> noteSearch(match);
+              case Clause.Let let ->
+                  let.bindings().forEach(it -> noteSource(it.variable(), it.value()));
+              case Clause.Unwind unwind -> noteSource(unwind.element(), unwind.list());
+              case Clause.Aggregate total ->
+                  total.aggregations().forEach(it -> loose.add(it.result()));
+              case Clause.Union union -> loose.addAll(union.columns());
+              case Clause.Filter _, Clause.Slice _, Clause.Apply _ -> {}
+            }
+            return super.clause(clause);
+          }
+        };
+    // A value's own patterns come after the variable that takes it.
+    for (int known = -1; known != loose.size(); ) {
+      known = loose.size();
+      var _ = traversal.block(condition.shape());
+      Parts.of(condition.shape()).forEach(this::noteLoop);
+    }
+  }
+
+  private void noteLoop(Expr part) {
+    switch (part) {
+      case Expr.Comprehension loop -> noteSource(loop.element(), loop.list());
+      case Expr.Quantified loop -> noteSource(loop.element(), loop.list());
+      case Expr.Reduce loop -> loose.addAll(List.of(loop.element(), loop.accumulator()));
+      default -> {}
+    }
+  }
+
+  private void noteSource(Variable variable, Expr source) {
+    if (Parts.of(source).anyMatch(part -> part instanceof Variable read && loose.contains(read))) {
+      loose.add(variable);
+    }
+  }
+
+  private void noteSearch(Clause.Match match) {
+    Set<Variable> reached = anchorsOf(match);
+    List<PatternVertex> found =
+        match.nodes().stream()
+            .filter(node -> !node.bound() && !reached.contains(node.variable()))
+            .toList();
+    for (PatternVertex node : found) {
+      searched.add(node.variable());
+      if (claimTestsOf(node.variable(), match).findAny().isPresent()) {
+        callers.add(node.variable());
+      }
+    }
+    for (int known = -1; known != reached.size(); ) {
+      known = reached.size();
+      for (Hop hop : match.hops()) {
+        if (Stream.of(hop.left(), hop.right())
+            .anyMatch(end -> reached.contains(end) && !callers.contains(end))) {
+          reached.addAll(List.of(hop.left(), hop.edge(), hop.right()));
+        }
+      }
+    }
+    Stream.concat(
+            found.stream().map(PatternVertex::variable),
+            match.hops().stream().filter(hop -> !hop.bound()).map(Hop::edge))
+        .filter(each -> !reached.contains(each))
+        .forEach(loose::add);
+  }
+
+  private Stream<Expr> claimTestsOf(Variable vertex, Clause.Match match) {
+    return match.conditions().stream()
+        .filter(test -> Parts.freeVariables(test).equals(Set.of(vertex)))
+        .filter(test -> Parts.of(test).noneMatch(Expr.Subquery.class::isInstance))
+        .filter(test ->
+            Parts.of(test)
+                .anyMatch(
+                    it -> it instanceof Expr.Parameter given && condition.nameOf(given) != null));
   }
 
   /** Whether it may read more of an edge's end than which vertex that is. */
@@ -123,7 +207,7 @@ public final class PolicyPatterns {
   }
 
   /** What a list's elements are, in the variables of its last pattern. */
-  static Expr yieldOf(Block list) {
+  private static Expr yieldOf(Block list) {
     Expr yielded = list.columns().getFirst();
     for (Clause clause : list.clauses().reversed()) {
       if (!(clause instanceof Clause.Let let)) {
@@ -163,13 +247,71 @@ public final class PolicyPatterns {
     return readsAnyProperty || properties.contains(property);
   }
 
-  /** For each OR, the whole condition with each of its operands alone in its place. */
+  /**
+   * For each OR, CASE and UNION, the whole condition with each of its alternatives alone in its
+   * place.
+   */
   public List<List<Query>> choices() {
     return Parts.of(condition.shape())
-        .filter(Expr.Or.class::isInstance)
         .distinct()
-        .map(or -> or.children().stream().map(operand -> replacing(or, operand)).toList())
+        .map(part -> alternativesOf(part).stream().map(each -> replacing(part, each)).toList())
+        .filter(alternatives -> !alternatives.isEmpty())
         .toList();
+  }
+
+  private static List<Expr> alternativesOf(Expr part) {
+    return switch (part) {
+      case Expr.Or(var operands) when !isList(operands) -> operands;
+      case Expr.Unary(var operator, Expr.And(var all)) when operator == UnaryOperator.NOT ->
+          all.stream().<Expr>map(each -> new Expr.Unary(operator, each)).toList();
+      case Expr.Case(Expr subject, var branches, Expr otherwise) ->
+          branchesOf(subject, branches, otherwise);
+      case Expr.Subquery subquery ->
+          subquery.body().clauses().stream()
+              .flatMap(clause ->
+                  clause instanceof Clause.Union union
+                      ? branchesOf(subquery, union)
+                      : Stream.empty())
+              .toList();
+      default -> List.of();
+    };
+  }
+
+  /** Whether they equate one value with constants, as an IN would. That is a single reason. */
+  private static boolean isList(List<Expr> operands) {
+    return operands.stream()
+        .allMatch(each ->
+            each instanceof Expr.Binary(var operator, Expr value, Expr constant)
+                && operator == BinaryOperator.EQUAL
+                && value.equals(operands.getFirst().children().getFirst())
+                && (constant instanceof Expr.Literal || constant instanceof Expr.Parameter));
+  }
+
+  private static Stream<Expr> branchesOf(Expr.Subquery subquery, Clause.Union union) {
+    Block body = subquery.body();
+    return union.branches().stream()
+        .map(branch -> {
+          List<Clause> clauses = new ArrayList<>(body.clauses());
+          clauses.set(
+              clauses.indexOf(union),
+              new Clause.Union(union.stage(), List.of(branch), union.columns()));
+          return subquery.with(new Block(body.imports(), clauses, body.columns(), body.order()));
+        });
+  }
+
+  private static List<Expr> branchesOf(
+      @Nullable Expr subject, List<Expr.When> branches, Expr otherwise) {
+    var nothing = new Expr.Literal(null);
+    List<Expr> alternatives = new ArrayList<>();
+    List<Expr.When> earlier = new ArrayList<>();
+    for (Expr.When branch : branches) {
+      alternatives.add(
+          new Expr.Case(
+              subject, Stream.concat(earlier.stream(), Stream.of(branch)).toList(), nothing));
+      earlier.add(new Expr.When(branch.test(), nothing));
+    }
+    alternatives.add(new Expr.Case(subject, earlier, otherwise));
+    return alternatives;
   }
 
   private Query replacing(Expr part, Expr other) {
@@ -206,11 +348,8 @@ public final class PolicyPatterns {
   }
 
   private Clause.Match grounded(Clause.Match match) {
-    Set<Variable> anchors = new LinkedHashSet<>();
+    Set<Variable> anchors = anchorsOf(match);
     for (PatternVertex node : match.nodes()) {
-      if (isAnchor(node, match)) {
-        anchors.add(node.variable());
-      }
       findsAnyLabel |= !node.bound() && node.label() == null;
       if (node.label() != null && !isSubject(node.variable())) {
         labels.add(node.label());
@@ -220,9 +359,6 @@ public final class PolicyPatterns {
       types.addAll(hop.types());
       findsAnyLabel |= hop.length() != null && hop.length().max() > 1;
       followsAnyType |= hop.types().isEmpty() && !hop.bound();
-      if (hop.bound()) {
-        anchors.addAll(List.of(hop.left(), hop.right()));
-      }
     }
     if (isOfEdges && !searched.containsAll(anchors)) {
       // Read backwards, from a search to an end, a pattern would let a new vertex vouch for that
@@ -244,11 +380,42 @@ public final class PolicyPatterns {
     match.nodes().stream()
         .filter(node -> !reached.contains(node.variable()))
         .forEach(node -> conditions.add(hasPassed(node.variable())));
+    if (!isOfEdges) {
+      // A new vertex is not the caller that it needs an edge to. Any other that leads on has no
+      // claim.
+      match.nodes().stream()
+          .map(PatternVertex::variable)
+          .filter(each -> searched.contains(each) && isCallerBeyondAnEdge(each, match))
+          .forEach(each ->
+              conditions.add(
+                  new Expr.Or(
+                      List.of(hasPassed(each), new Expr.Unary(UnaryOperator.NOT, leadsOn(each))))));
+    }
     return match.with(match.nodes(), match.hops(), List.copyOf(conditions));
   }
 
-  private boolean isAnchor(PatternVertex node, Clause.Match match) {
-    return node.bound() || sought.contains(node.variable()) || isAnchored(node, match);
+  private boolean isCallerBeyondAnEdge(Variable vertex, Clause.Match match) {
+    return claimTestsOf(vertex, match).anyMatch(PolicyTails::readsId)
+        && match.hops().stream()
+            .filter(hop -> hop.variables().contains(vertex))
+            .noneMatch(hop -> hop.length() != null && hop.length().min() == 0);
+  }
+
+  private Set<Variable> anchorsOf(Clause.Match match) {
+    Set<Variable> anchors = new LinkedHashSet<>();
+    for (PatternVertex node : match.nodes()) {
+      if ((node.bound() && !loose.contains(node.variable()))
+          || sought.contains(node.variable())
+          || isAnchored(node, match)) {
+        anchors.add(node.variable());
+      }
+    }
+    for (Hop hop : match.hops()) {
+      if (hop.bound() && !loose.contains(hop.edge())) {
+        anchors.addAll(List.of(hop.left(), hop.right()));
+      }
+    }
+    return anchors;
   }
 
   /** Goes outwards from some vertices of a pattern, and adds to them those that it comes to. */
@@ -322,10 +489,11 @@ public final class PolicyPatterns {
     return side.equals(node.variable()) && isOuter(value, match);
   }
 
-  private static boolean isOuter(Expr element, Clause.Match match) {
+  private boolean isOuter(Expr element, Clause.Match match) {
     return switch (element) {
       case Variable variable ->
-          match.nodes().stream()
+          !loose.contains(variable)
+              && match.nodes().stream()
                   .noneMatch(node -> !node.bound() && node.variable().equals(variable))
               && match.hops().stream()
                   .noneMatch(hop -> !hop.bound() && hop.edge().equals(variable));

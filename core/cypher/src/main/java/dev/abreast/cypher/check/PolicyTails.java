@@ -11,6 +11,8 @@ import dev.abreast.cypher.ast.Parts;
 import dev.abreast.cypher.ast.PatternVertex;
 import dev.abreast.cypher.value.BinaryOperator;
 import dev.abreast.cypher.value.Entities;
+import dev.abreast.cypher.value.Quantifier;
+import dev.abreast.cypher.value.ScalarFunction;
 import dev.abreast.cypher.value.UnaryOperator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,13 +39,15 @@ public final class PolicyTails extends Traversal {
    * @param types those of its first edge, or empty for any
    * @param direction that edge's, where the vertex is on the left
    * @param isWithinChain whether the cut is between two steps, so that a like edge must lead to it
+   * @param readsId whether it ends at a test of an id
    */
   public record Tail(
       Query condition,
       @Nullable String label,
       List<String> types,
       Hop.Direction direction,
-      boolean isWithinChain) {}
+      boolean isWithinChain,
+      boolean readsId) {}
 
   /** A test of one vertex against a claim, with its label, as a condition on that vertex. */
   public record Sign(Query condition, String claim, boolean readsId) {}
@@ -55,13 +59,19 @@ public final class PolicyTails extends Traversal {
   private final Map<Variable, String> labels = new HashMap<>();
   private final List<Clause.Match> matches = new ArrayList<>();
   private final Set<Expr> claimTests = new LinkedHashSet<>();
+
+  /** The value that a variable has been given, and the list whose elements it takes. */
+  private final Map<Variable, Expr> values = new HashMap<>();
+
+  private final Map<Variable, Expr> lists = new HashMap<>();
+  private boolean isNegated;
   private final List<Tail> tails = new ArrayList<>();
 
   private PolicyTails(CheckedQuery condition) {
     this.condition = condition;
   }
 
-  /** Those of a label's condition, as {@link Checker#checkPolicy} gives it. */
+  /** Those of a condition, as {@link Checker#checkPolicy} gives it. */
   public static List<Tail> of(Query condition) {
     var finder = new PolicyTails((CheckedQuery) condition);
     var _ = finder.block(condition.shape());
@@ -84,18 +94,32 @@ public final class PolicyTails extends Traversal {
     int stage = condition.shape().clauses().getFirst().stage();
     var node = new PatternVertex(tested, true, labels.get(tested));
     Query alone = about(tested, new Clause.Match(stage, List.of(node), List.of(), List.of(test)));
-    boolean readsId = Parts.of(test).anyMatch(new Expr.Property(tested, Entities.ID)::equals);
     return Parts.of(test)
         .flatMap(it ->
             Stream.ofNullable(it instanceof Expr.Parameter given ? condition.nameOf(given) : null))
         .distinct()
-        .map(claim -> new Sign(alone, claim, readsId));
+        .map(claim -> new Sign(alone, claim, readsId(test)));
+  }
+
+  static boolean readsId(Expr test) {
+    return Parts.of(test)
+        .anyMatch(part -> part instanceof Expr.Property read && read.name().equals(Entities.ID));
   }
 
   private boolean isVertex(Variable variable) {
     return matches.stream()
         .flatMap(match -> match.nodes().stream())
         .anyMatch(node -> node.variable().equals(variable));
+  }
+
+  @Override
+  Clause clause(Clause clause) {
+    if (clause instanceof Clause.Let let) {
+      let.bindings().forEach(each -> values.put(each.variable(), each.value()));
+    } else if (clause instanceof Clause.Unwind unwind) {
+      lists.put(unwind.element(), unwind.list());
+    }
+    return super.clause(clause);
   }
 
   @Override
@@ -113,14 +137,20 @@ public final class PolicyTails extends Traversal {
   @Override
   Expr value(Expr value) {
     switch (value) {
-      case Expr.Unary(var operator, _) when operator == UnaryOperator.NOT -> {}
+      case Expr.Unary(var operator, _) when operator == UnaryOperator.NOT -> negated(value);
+      case Expr.Call call when call.function() == ScalarFunction.IS_EMPTY -> negated(value);
       case Expr.Subquery subquery -> {
         var _ = block(subquery.body());
       }
       case Expr.Binary(var operator, Expr claim, Expr.Collect(Block list))
           when operator == BinaryOperator.IN && Parts.freeVariables(claim).isEmpty() -> {
-        noteClaimTest(new Expr.Binary(BinaryOperator.EQUAL, PolicyPatterns.yieldOf(list), claim));
         var _ = block(list);
+        noteClaimTest(new Expr.Binary(BinaryOperator.EQUAL, list.columns().getFirst(), claim));
+      }
+      case Expr.Quantified(_, Variable element, Expr.Collect(Block list), Expr test) -> {
+        var _ = block(list);
+        values.put(element, list.columns().getFirst());
+        var _ = value(test);
       }
       default -> {
         if (!noteClaimTest(value)) {
@@ -131,9 +161,32 @@ public final class PolicyTails extends Traversal {
     return value;
   }
 
-  private boolean noteClaimTest(Expr test) {
+  private void negated(Expr test) {
+    isNegated = !isNegated;
+    test.children().forEach(this::value);
+    isNegated = !isNegated;
+  }
+
+  /** The same value, in the variables of the patterns. */
+  private Expr resolved(Expr value) {
+    if (value instanceof Variable variable) {
+      Expr given = values.get(variable);
+      return given == null || isVertex(variable) ? value : resolved(given);
+    }
+    return value instanceof Expr.Subquery ? value : value.mapOperands(this::resolved);
+  }
+
+  private boolean noteClaimTest(Expr written) {
+    Expr test = resolved(written);
+    for (Variable each : Parts.freeVariables(test)) {
+      Expr list = lists.get(each);
+      if (list != null && !isVertex(each)) {
+        test = new Expr.Quantified(Quantifier.ANY, each, resolved(list), test);
+      }
+    }
     boolean isOne =
-        !(test instanceof Expr.And)
+        !isNegated
+            && !(written instanceof Expr.And)
             && Parts.freeVariables(test).size() == 1
             && Parts.of(test).noneMatch(Expr.Subquery.class::isInstance)
             && Parts.of(test)
@@ -209,7 +262,8 @@ public final class PolicyTails extends Traversal {
             isWithinChain ? null : labels.get(way.from),
             first.types(),
             directionFrom(way.from, first),
-            isWithinChain));
+            isWithinChain,
+            readsId(way.claim)));
   }
 
   private static Hop loosened(Hop hop, boolean isCut) {
