@@ -11,7 +11,7 @@ A job's position was trusted unless the graph had lost its very last vertex.
 
 ## Fix
 Before it passes over batches, a run checks by guards that their vertices and edges exist. If one is gone, input that is safe to repeat starts over, and for other input the command asks.
-It checks only what follows the last loaded line that may delete, and no edges under `--skip-dangling-edges`. It compares no properties, since clients may rightly have changed those.
+It checks only what follows the last loaded line that may delete. It compares no properties, since clients may rightly have changed those.
 
 ## Test
 `ImportRerunTest.anImportDoesNotPassOverRowsThatAreGone`.

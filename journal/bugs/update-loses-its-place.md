@@ -15,11 +15,11 @@ The place is in a job. Each run takes it with a new token, and a batch checks th
 The job's end is remembered with a time, and a run that began before that refuses. A bookmark of an earlier release is turned into the job in one commit.
 The job reserves the label `_Update`, so that an earlier command, which can't see jobs, does not start the update afresh.
 
-A job outlives `MATCH (n) DETACH DELETE n`, which the vertex did not, so an update whose graph was emptied starts afresh. One that fails at its first vertex ends its job, since a cluster holds only 1,000.
+A job outlives `MATCH (n) DETACH DELETE n`, which the vertex did not, so an update whose graph was emptied [asks what to do](update-twice-after-an-undone-wipe.md). One that fails at its first vertex ends its job, since a cluster holds only 1,000.
 The special batches for a full graph went, as a job needs no room in it.
 
 ## Test
-`BulkUpdateTest`: `noStatementMeetsItsPlaceAndAnEmptiedGraphStartsItAfresh` and `aRunThatBeganBeforeAnotherEndedChangesNothing`. `ReleasedClusterTest` finishes the updates that earlier releases left.
+`BulkUpdateTest`: `noStatementMeetsItsPlaceAndAfterAnEmptiedGraphItAsks` and `aRunThatBeganBeforeAnotherEndedChangesNothing`. `ReleasedClusterTest` finishes the updates that earlier releases left.
 
 ## Cost
 Updates need feature level 11. Runs on different machines need clocks that agree. While an update's job is open, an earlier release's `abreast update` is refused.

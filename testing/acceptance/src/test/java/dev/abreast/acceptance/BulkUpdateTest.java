@@ -99,7 +99,7 @@ final class BulkUpdateTest extends InShell {
   }
 
   @Test
-  void noStatementMeetsItsPlaceAndAnEmptiedGraphStartsItAfresh() throws Exception {
+  void noStatementMeetsItsPlaceAndAfterAnEmptiedGraphItAsks() throws Exception {
     shell.loneVoter("data", port);
     String trucks = "UNWIND range(1, 200) AS i CREATE (t:Truck {id: i, axles: 120 - i})-[:IN]->(t)";
     String[] counting = {"MATCH (t:Truck)", COUNT_UP + ", t.load = 40 / t.axles"};
@@ -107,7 +107,17 @@ final class BulkUpdateTest extends InShell {
     assertRefused("at the id 120", counting);
     run("MATCH (n) DETACH DELETE n");
     run(trucks);
+    String job = JobRecords.readAll(client).getFirst().name();
+    assertRefused("--abandon " + job, counting);
+    shell.abreast("jobs", url, "--abandon", job).result();
     assertRefused("at the id 120", counting);
+
+    run("MATCH (n) DETACH DELETE n");
+    run(trucks + " SET t.n = CASE WHEN i < 120 THEN 1 END");
+    Program asking = update(counting);
+    assertThat(asking.exitCode()).isEqualTo(2);
+    String goOn = asking.err().replaceFirst("(?s).*abreast commit '(.*)'.*", "$1");
+    shell.abreast("commit", url, goOn).result();
 
     run("MATCH (n) WHERE NOT (n)--() DELETE n");
     run("MATCH (t:Truck) SET t.axles = 2");
@@ -117,6 +127,22 @@ final class BulkUpdateTest extends InShell {
 
     assertThat(row("MATCH (t) RETURN sum(t.n), max(t.n)")).containsExactly(200L, 1L);
     assertThat(JobRecords.readAll(client)).isEmpty();
+  }
+
+  @Test
+  void aRunThatGoesOnTakesAFurtherLabelForNoSignThatAVertexIsDone() throws Exception {
+    shell.loneVoter("data", port);
+    run(
+        "UNWIND range(1, 20) AS i CREATE (:Car {id: i, axles: 12 - i})-[:BY]->(:Driver {id: i}), (:Van:Car {id: i, axles: 2})-[:BY]->(:Driver {id: -i})");
+    String[] paying = {
+      "MATCH (v)-[:BY]->(t:Driver)", "SET v.load = 40 / v.axles, t.n = coalesce(t.n, 0) + 1"
+    };
+    assertRefused("at the id 12", paying);
+    run("MATCH (c:Car) SET c.axles = 2");
+
+    update(paying).result();
+
+    assertThat(row("MATCH (t:Driver) RETURN sum(t.n), max(t.n)")).containsExactly(40L, 1L);
   }
 
   @Test

@@ -758,6 +758,50 @@ class ImportRerunTest extends InShell {
   }
 
   @Test
+  void rowsWithIdsAreNotLoadedBesideTheEdgeThatTheyWereMergedInto() throws Exception {
+    commit("{'put':['A',1]},{'put':['A','x']}");
+    commit("{'link':[['A',1],'PAID',['A','x']],'set':{'id':'b'}}");
+    commit("{'link':[['A','x'],'PAID',['A',1]]}");
+    write("paid.csv", 4, List.of(":START_ID(A),:END_ID(A),id", "x,1,c", "1,x,a", "1,x,b")::get);
+    String[] input = {"--edges=PAID=paid.csv", "--merge-parallel-edges", "--overwrite-edges"};
+    var refused = load(input);
+    assertThat(refused.awaitOutput("paid.csv, line 3").exitCode()).isEqualTo(2);
+    assertThat(rows(PAYMENTS)).isEqualTo("[[2]]");
+
+    String deletion = refused.err().replaceFirst("(?s).*abreast update '(.*)'.*", "$1");
+    shell.abreast("update", url, deletion).result();
+    for (int run = 0; run < 2; run++) {
+      load(input).result();
+      assertThat(rows(PAYMENTS)).isEqualTo("[[4]]");
+    }
+  }
+
+  @Test
+  void anImportThatSkipsDanglingEdgesDoesNotPassOverEdgesThatAreGone() throws Exception {
+    commit("{'put':['A',1]},{'put':['A',2]}");
+    write(
+        "paid.csv",
+        LINES + 2,
+        i -> i == 0 ? ":START_ID(A),:END_ID(A),id" : "1,%d,%d".formatted(i == 1 ? 3 : 2, i));
+    String[] input = {"--edges=PAID=paid.csv", "--skip-dangling-edges"};
+    interrupt(input);
+    commit("{'cypher':'MATCH ()-[p:PAID {id: 1500}]->() DELETE p'}");
+    load(input).result();
+    assertThat(rows(PAYMENTS)).isEqualTo("[[%d]]", LINES);
+  }
+
+  @Test
+  void aStatementThatDeletesNothingDoesNotExplainARowThatIsGone() throws Exception {
+    String statement = "{'do':[{'cypher':'CREATE (:Day {id: 1})'}]}";
+    write("pay.jsonl", LINES, i -> i == 100 ? statement : PAY.formatted(i));
+    interrupt("pay.jsonl");
+    commit("{'delete':['Account',50]}");
+    var asking = load("pay.jsonl");
+    assertThat(asking.exitCode()).isEqualTo(2);
+    assertThat(asking.err()).contains("line 51 has been deleted");
+  }
+
+  @Test
   void anImportDoesNotPassOverRowsThatAreGone() throws Exception {
     interrupt("pay.jsonl");
     commit("{'delete':['Account',1500]}");

@@ -49,6 +49,11 @@ final class CsvSource implements Source {
       return false;
     }
 
+    /** Whether rows are merged, and a plain {@code id} is their key. */
+    default boolean mergesById() {
+      return false;
+    }
+
     /** Is called once for each row, in order. A row that is skipped has no change. */
     Optional<Change> change(Row row);
 
@@ -133,6 +138,10 @@ final class CsvSource implements Source {
 
   boolean hasKeylessRows() {
     return columns().layout().hasKeylessRows();
+  }
+
+  boolean mergesById() {
+    return columns().layout().mergesById();
   }
 
   void forEachEdge(BiConsumer<Row, EdgeId> out) throws IOException {

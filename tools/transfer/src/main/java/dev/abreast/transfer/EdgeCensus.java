@@ -79,6 +79,10 @@ final class EdgeCensus {
     keylessTypes.add(type);
   }
 
+  List<String> types() {
+    return List.copyOf(byType.keySet());
+  }
+
   List<String> typesOfKeylessRows() {
     return List.copyOf(keylessTypes);
   }

@@ -25,6 +25,7 @@ final class EdgeLayout implements CsvSource.Layout {
   /** Whether rows with the same ends, type and key are one edge. */
   private final boolean merges;
 
+  private final boolean mergesById;
   private boolean hasKeylessRows;
 
   /** {@code givenType} is the one on the command line, or empty. */
@@ -60,7 +61,8 @@ final class EdgeLayout implements CsvSource.Layout {
                     ? Optional.empty()
                     : header.peek(column -> column.isCalled("id")))
             .orElse(null);
-    if (declaredKey.isEmpty() && keyColumn != null && merges) {
+    mergesById = declaredKey.isEmpty() && keyColumn != null && merges;
+    if (mergesById) {
       edges.noteMergingById();
     }
     header.takeProperties(dialect);
@@ -96,6 +98,11 @@ final class EdgeLayout implements CsvSource.Layout {
   @Override
   public boolean hasKeylessRows() {
     return hasKeylessRows;
+  }
+
+  @Override
+  public boolean mergesById() {
+    return mergesById;
   }
 
   @Override

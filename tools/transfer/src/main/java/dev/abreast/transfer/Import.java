@@ -252,11 +252,17 @@ public final class Import {
     String missing =
         job.reliesOnLoadedRows() ? findMissing(client, job, keylessEdges, keyless) : null;
     if (missing != null) {
-      job.noteMissing(missing);
-      report.accept("Starting over, since what an earlier run made of " + missing + " is gone");
+      String cause =
+          "what it made of %s has been deleted since%s"
+              .formatted(missing, edges.skipsDangling() ? ", or was skipped as dangling" : "");
+      job.noteMissing(cause);
+      report.accept("Starting over, since an earlier run has loaded a part, and " + cause);
       if (!edges.skipsDangling()) {
         findDanglingEdges(graph).forEach(report);
       }
+    }
+    if (start == null) {
+      MergedEdges.requireNone(client, edgeSources, edges);
     }
     if (start == null && keyless != Keyless.ADD) {
       keylessEdges.requireNoneAdded(client);
@@ -323,12 +329,13 @@ public final class Import {
     LoadedRows loaded = new LoadedRows(client);
     Reruns.Start start = job.start();
     String tag = job.begun().map(LoadRecord::edgeTag).orElse("");
-    // An edge's key may be unknown, and one that was dangling then may not be so now.
+    // A refusal doesn't keep the tag in the keys of added edges.
     Predicate<Source> isUnknown =
-        source ->
-            (edges.skipsDangling() && edgeSources.contains(source))
-                || (keyless == Keyless.ADD && start != null && keylessEdges.areIn(source));
+        source -> keyless == Keyless.ADD && start != null && keylessEdges.areIn(source);
     if (start != null) {
+      if (edges.skipsDangling()) {
+        var _ = findDanglingEdges((label, ids) -> existing(client, label, ids));
+      }
       for (Source source : sources.subList(0, start.source())) {
         if (!isUnknown.test(source)) {
           source.read(loaded::check);

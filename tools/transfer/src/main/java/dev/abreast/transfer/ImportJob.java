@@ -150,13 +150,13 @@ final class ImportJob {
    * Hears that the vertex or edge of a loaded line is gone. Input that is safe to repeat then
    * starts over, and for any other this throws.
    */
-  void noteMissing(String line) {
+  void noteMissing(String cause) {
     LoadRecord earlier = begunOrRefused();
     if (!earlier.findIn(LoadRecord.readAll(client)).equals(Optional.of(earlier))) {
       throw LoadRun.lost(); // A later line of that run may have deleted it.
     }
     if (start != null || !earlier.isRepeatable() || !wanted(null).isRepeatable()) {
-      throw askWhetherToGoOn(earlier, "what it made of " + line + " has been deleted since");
+      throw askWhetherToGoOn(earlier, cause);
     }
     lacksRows = true;
   }

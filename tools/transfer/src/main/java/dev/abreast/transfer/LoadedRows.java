@@ -10,6 +10,7 @@ import dev.abreast.model.Failure;
 import dev.abreast.model.Guard;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Gatherers;
@@ -68,10 +69,17 @@ final class LoadedRows {
 
   /** Takes a batch that may have applied, and returns whether it may delete. */
   boolean passOver(Batch batch) {
-    boolean mayDelete =
-        !batch.commit().changes().stream()
-            .allMatch(change -> change instanceof Change.Put || change instanceof Change.Link);
+    boolean mayDelete = batch.commit().changes().stream().anyMatch(LoadedRows::mayDelete);
     firstMissing = mayDelete ? null : firstMissing;
     return mayDelete;
+  }
+
+  private static boolean mayDelete(Change change) {
+    return switch (change) {
+      case Change.Put _, Change.Link _ -> false;
+      case Change.Delete _, Change.Unlink _ -> true;
+      case Change.Cypher(var statement) ->
+          statement.query().toUpperCase(Locale.ROOT).contains("DELETE");
+    };
   }
 }

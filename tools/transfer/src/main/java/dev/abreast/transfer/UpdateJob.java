@@ -12,6 +12,7 @@ import dev.abreast.model.Job;
 import dev.abreast.model.JobStep;
 import dev.abreast.model.VertexId;
 import dev.abreast.protocol.JobJson;
+import dev.abreast.protocol.RequestJson;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -82,7 +83,7 @@ public final class UpdateJob {
         Optional<Committed> taken =
             tryTo(taking.withJobSteps(List.of(new JobStep.CheckNotEnded(jobName, revision))));
         if (taken.isPresent()) {
-          taken.filter(_ -> !goesOn || found.wasEmptied()).ifPresent(onStart);
+          taken.filter(_ -> !goesOn).ifPresent(onStart);
           return;
         }
       } catch (CompletionException e) {
@@ -94,6 +95,24 @@ public final class UpdateJob {
   private static IllegalArgumentException overtaken() {
     return new IllegalArgumentException(
         "another run of this update has ended since this one began, so this one has changed nothing. Look at what that run printed: if it has done all, running the command again would apply the update a second time");
+  }
+
+  /** The vertices may have been loaded afresh, or brought back with their changes. */
+  private IllegalArgumentException askWhetherToGoOn(Job job) {
+    List<JobStep> goOn =
+        List.of(
+            new JobStep.Check(jobName, job.token(), job.position()),
+            new JobStep.Edit(jobName, null, job.position(), Map.of()));
+    return new IllegalArgumentException(
+        """
+        an earlier run has done a part of this update, and every vertex of the graph has been deleted since. If the vertices that it changed are gone for good, start afresh. For that, first run:
+          %s
+        If they have been brought back, go on where that run stopped. For that, first run:
+          abreast commit '%s'\
+        """
+            .formatted(
+                Job.commandToAbandon(List.of(jobName)),
+                new String(RequestJson.encodeCommit(Commit.of().withJobSteps(goOn)), UTF_8)));
   }
 
   /** Where this run has come. It throws if the run no longer holds the job. */
@@ -166,15 +185,13 @@ public final class UpdateJob {
       this.vertex = vertex;
     }
 
-    /** Then none of the vertices that the update has passed is left. */
-    boolean wasEmptied() {
-      return job != null && job.wasEmptied();
-    }
-
     UpdateBookmark bookmark() {
       if (job != null) {
         UpdateBookmark stored = bookmarkIn(job);
-        return wasEmptied() ? UpdateBookmark.start(name) : stored;
+        if (job.wasEmptied() && !stored.place().isEmpty()) {
+          throw askWhetherToGoOn(job);
+        }
+        return stored;
       }
       return vertex == null ? UpdateBookmark.start(name) : UpdateBookmark.of(name, 0, vertex);
     }
@@ -184,11 +201,9 @@ public final class UpdateJob {
         // An earlier run's batches may apply until the token changes, so its place is left alone.
         return Commit.of()
             .withJobSteps(
-                wasEmptied()
-                    ? List.of(new JobStep.Check(jobName, job.token(), job.position()), put())
-                    : List.of(
-                        new JobStep.Check(jobName, job.token()),
-                        new JobStep.Edit(jobName, token, null, Map.of())));
+                List.of(
+                    new JobStep.Check(jobName, job.token()),
+                    new JobStep.Edit(jobName, token, null, Map.of())));
       }
       List<JobStep> steps =
           new ArrayList<>(List.of(new JobStep.Check(jobName, Job.NO_TOKEN), put()));

@@ -82,7 +82,11 @@ final class UpdateRows {
       return;
     }
     Entry first = entries.getFirst();
-    var rows = tryRead(queries.between(first.label(), first.id(), entries.getLast().id(), params));
+    String label = first.label();
+    var rows =
+        tryRead(
+            queries.between(
+                label, firstLabelFor(label), first.id(), entries.getLast().id(), params));
     if (rows == null && entries.size() > 1) {
       survey(entries.subList(0, entries.size() / 2), isDone);
       survey(entries.subList(entries.size() / 2, entries.size()), isDone);
@@ -114,7 +118,7 @@ final class UpdateRows {
   }
 
   private void choose(String label, List<Object> ids, Choice choice) {
-    String firstLabel = plan.label() == null ? label : null;
+    String firstLabel = firstLabelFor(label);
     List<List<?>> rows = tryRead(queries.of(label, firstLabel, ids, params));
     if (rows == null) {
       // A single vertex whose rows can't be read fails its commit too, which names the cause.
@@ -129,6 +133,11 @@ final class UpdateRows {
         .collect(
             Collectors.groupingBy(row -> hash(row, 0), LinkedHashMap::new, Collectors.toList()))
         .forEach((leader, own) -> chooseOfLeader(leader, own, choice));
+  }
+
+  /** With no label in the statement, each vertex comes only under its first. */
+  private @Nullable String firstLabelFor(String label) {
+    return plan.label() == null ? label : null;
   }
 
   private void chooseOfLeader(long leader, List<List<?>> rows, Choice choice) {

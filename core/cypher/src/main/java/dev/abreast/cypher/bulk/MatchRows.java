@@ -47,12 +47,25 @@ public final class MatchRows {
 
   /** Those of the vertices of a label whose ids lie in a range, with its ends. */
   public Member between(
-      String label, Object least, Object greatest, Map<String, @Nullable Object> params) {
+      String label,
+      @Nullable String firstLabel,
+      Object least,
+      Object greatest,
+      Map<String, @Nullable Object> params) {
     return new Member(
-        "MATCH (%1$s:%2$s) WHERE %1$s.id >= $%3$s AND %1$s.id <= $%4$s\n%5$s\nRETURN DISTINCT %6$s"
+        "MATCH (%1$s:%2$s) WHERE %1$s.id >= $%3$s AND %1$s.id <= $%4$s%7$s\n%5$s\nRETURN DISTINCT %6$s"
             .formatted(
-                leader, backquote(label), fresh("the least"), fresh("the greatest"), clauses, row),
-        with(with(params, "the least", least), "the greatest", greatest));
+                leader,
+                backquote(label),
+                fresh("the least"),
+                fresh("the greatest"),
+                clauses,
+                row,
+                firstLabel == null ? "" : " AND " + hasFirstLabel()),
+        with(
+            with(with(params, "the least", least), "the greatest", greatest),
+            "the label",
+            firstLabel));
   }
 
   /** Those of a {@linkplain BulkPlan#batch batch}, sorted. */
@@ -127,7 +140,6 @@ public final class MatchRows {
       List<Object> ids,
       String rest,
       Map<String, @Nullable Object> params) {
-    String test = " WHERE labels(%s)[0] = $%s".formatted(leader, fresh("the label"));
     return new Member(
         "UNWIND $%1$s AS %2$s MATCH (%3$s:%4$s {id: %2$s})%5$s\n%6$s"
             .formatted(
@@ -135,9 +147,13 @@ public final class MatchRows {
                 fresh("its id"),
                 leader,
                 backquote(label),
-                firstLabel == null ? "" : test,
+                firstLabel == null ? "" : " WHERE " + hasFirstLabel(),
                 rest),
         with(with(params, "the ids", ids), "the label", firstLabel));
+  }
+
+  private String hasFirstLabel() {
+    return "labels(%s)[0] = $%s".formatted(leader, fresh("the label"));
   }
 
   private Map<String, @Nullable Object> with(
