@@ -15,10 +15,10 @@ import { encode } from "./json.js";
 const SETTLING = ["guard_failed", "missing_vertex", "bad_value", "expired"];
 
 /**
- * These settle only with a `revision`. Without one, a node had no room to read the commit, or the
- * log had none to remember its writer.
+ * These settle only with a `revision`. Without one, they came before the log looked up the key, as
+ * when a node had no room to read the commit.
  */
-const SETTLING_AT_A_REVISION = ["too_large", "graph_full"];
+const SETTLING_AT_A_REVISION = ["too_large", "graph_full", "query_failed", "too_expensive"];
 
 /** The log gives these only for a key under which nothing more can apply. */
 const KEY_USED = ["expired", "seq_reused", "outcome_forgotten"];
@@ -35,6 +35,14 @@ function settles({ code, revision }) {
   return (
     SETTLING.includes(code) || (SETTLING_AT_A_REVISION.includes(code) && revision !== undefined)
   );
+}
+
+/**
+ * Whether an empty commit was refused for a key that no commit can have.
+ * @param {AbreastError} refusal
+ */
+function showsKeyInvalid({ code, message }) {
+  return (code === "bad_request" || code === "too_large") && /"(writer|seq)"/.test(message);
 }
 
 /**
@@ -89,6 +97,7 @@ export class CommitCall extends Call {
     this.#doubt = this.#ownKey ? session.doubts.join(this.#ownKey) : new Doubt();
     if (!turn && cluster) this.#doubt.isAssumed = true;
     this.#user = session.link.users.current;
+    if (this.#doubt.isAssumed) this.#doubt.assumedUser ??= this.#user;
     turn?.join(this);
   }
 
@@ -109,7 +118,7 @@ export class CommitCall extends Call {
       // A writer that the client has drawn is the same in every scope.
       writers: this.#ownKey && link.writers,
     };
-    if (doubt.hasChangedScope(now)) this.#withholdFromOtherScope(now);
+    if (doubt.hasChangedScope(now, link.users.current)) this.#withholdFromOtherScope(now);
     else if (this.#user.name !== link.users.current.name) this.#withhold(OTHER_USER, "forbidden");
     else if (!this.#forgottenBecause && doubt.isOld(now)) this.#withhold(TOO_OLD);
     if (this.#wasWithheld || (turn && !turn.take())) return undefined;
@@ -128,10 +137,10 @@ export class CommitCall extends Call {
 
   /** @param {Occasion} now */
   #deadlineFields(now) {
-    const isFirst = !this.#doubt.mayApply;
-    const canCorrect = isFirst && this.session.link.hasFeature("first");
+    // An assumed attempt has a deadline of its own, which a correction leaves alone.
+    const canCorrect = !this.#doubt.mayOwnApply && this.session.link.hasFeature("first");
     // A node of 0.9.3 can't put a wrong deadline right, so there it takes a revision's time too.
-    const isTimeKnown = canCorrect || !isFirst || now.revisionTime > 0;
+    const isTimeKnown = canCorrect || this.#doubt.mayApply || now.revisionTime > 0;
     const own = isTimeKnown ? this.#doubt.deadline(now) : Infinity;
     const given = this.#givenDeadline;
     this.#mayExpireUnseen ||= own < given || this.#doubt.isAssumed || this.#doubt.isOverdue(now);
@@ -145,6 +154,8 @@ export class CommitCall extends Call {
    * @param {Occasion} now
    */
   #withholdFromOtherScope(now) {
+    // An assumed attempt's deadline is no later than one that is chosen now.
+    this.#doubt.lastDeadline ||= Math.min(this.#givenDeadline, this.#doubt.deadline(now));
     if (this.#doubt.hasExpired(now)) this.#withhold(OTHER_SCOPE);
     else this.#withhold(OTHER_SCOPE, "unknown_outcome", this.#leftDoubt ? 0 : REPEAT_PAUSE_MS);
   }
@@ -225,13 +236,14 @@ export class CommitCall extends Call {
       return this.#failInDoubt("outcome_forgotten", error.message, answered);
     }
     const isKeyUsed = answered && KEY_USED.includes(error.code);
-    if (this.#forgottenBecause) {
+    const isKeyInvalid = answered && this.#forgottenBecause !== undefined && showsKeyInvalid(error);
+    if (this.#forgottenBecause && !isKeyInvalid) {
       const code = isKeyUsed ? "outcome_forgotten" : "unknown_outcome";
       return this.#failInDoubt(code, this.#forgottenBecause, answered);
     }
     const isTooLate = this.#mayExpireUnseen && error.code === "expired";
     if (isTooLate) this.session.revisionTime = 0;
-    const isSettled = answered && settles(error) && !isTooLate;
+    const isSettled = isKeyInvalid || (answered && settles(error) && !isTooLate);
     if (isSettled || !this.#doubt.mayApply) {
       this.#leave(answered, isSettled);
       return super.failed(error, answered);

@@ -1,3 +1,5 @@
+/** @import { User } from "./users.js" */
+
 /** A cluster forgets a writer that has been idle for 24 hours. The rest allows for its clocks. */
 const RESEND_MS = 20 * 3_600_000;
 
@@ -20,6 +22,11 @@ export class Doubt {
   calls = 0;
   /** The latest that any attempt has had. */
   lastDeadline = 0;
+  /**
+   * That of the first call that assumed an attempt, which is taken to be that user's.
+   * @type {User | undefined}
+   */
+  assumedUser;
   #inFlight = 0;
   #mayHaveApplied = false;
   /**
@@ -34,18 +41,20 @@ export class Doubt {
   }
 
   get mayApply() {
-    return this.isAssumed || this.#mayOwnApply;
+    return this.isAssumed || this.mayOwnApply;
   }
 
-  get #mayOwnApply() {
+  get mayOwnApply() {
     return this.#mayHaveApplied || this.#inFlight > 0;
   }
 
   /**
    * Whether the cluster would look for the key among another subject's writers.
    * @param {Occasion} now
+   * @param {User} user
    */
-  hasChangedScope(now) {
+  hasChangedScope(now, user) {
+    if (this.assumedUser && this.assumedUser.subject !== user.subject) return true;
     return this.#firstOr(now).writers !== now.writers;
   }
 
@@ -89,7 +98,7 @@ export class Doubt {
 
   /** @param {Occasion} now */
   #firstOr(now) {
-    return (this.#mayOwnApply && this.#first) || now;
+    return (this.mayOwnApply && this.#first) || now;
   }
 
   /** @param {Occasion} now */

@@ -125,6 +125,18 @@ export function userOf(token) {
 }
 
 /**
+ * Like `userOf`, but the same for all roles above `console`, since those share their writer names.
+ * @param {string} token
+ */
+export function subjectOf(token) {
+  const claims = claimsOf(token);
+  if (!claims) return undefined;
+  const values = Object.values(claims).flat();
+  const isConsole = !ROLES.some((role) => values.includes(role));
+  return JSON.stringify([claims.iss, claims.sub, isConsole]);
+}
+
+/**
  * @param {string} token
  * @returns {Record<string, unknown> | undefined} undefined unless it is a JWT
  */

@@ -1,4 +1,4 @@
-/** @typedef {{ name: string | undefined }} User */
+/** @typedef {{ name: string | undefined, subject?: string | undefined }} User */
 
 /**
  * The users of each client, for the library's own use.
@@ -32,11 +32,15 @@ export class Users {
     return this.isRefused || this.#hasLapsed();
   }
 
-  /** @param {string | undefined} name that of a token's holder, or a greeting's scope of writers */
-  note(name) {
+  /**
+   * @param {string | undefined} name that of a token's holder, or a greeting's scope of writers
+   * @param {string | undefined} subject what stays the same while it has the same writer names
+   */
+  note(name, subject = name) {
     this.current.name ??= name;
+    this.current.subject ??= subject;
     if (name === undefined || name === this.current.name) return;
-    this.current = { name };
+    this.current = { name, subject };
     queueMicrotask(() => {
       for (const listener of [...this.listeners]) listener();
     });

@@ -227,3 +227,18 @@ def test_pages_that_failed_do_not_end_in_silence(client):
     for _ in range(2):
         with pytest.raises(AbreastError):
             next(pages)
+
+
+def test_a_closed_client_keeps_a_repeat_in_doubt(url):
+    with Client(url) as client:
+        client.commit(writer="closed-till", seq=1)
+    repeat = refusal(client.commit, writer="closed-till", seq=1, cluster=client.cluster)
+    assert repeat.code == "unknown_outcome"
+    assert refusal(client.commit, writer="closed-till", seq=2).code == "unavailable"
+
+
+def test_a_repeat_with_an_invalid_key_is_not_in_doubt(client):
+    client.commit()
+    assert refusal(client.commit, writer="w", seq=-1, cluster=client.cluster).code == "bad_request"
+    long = refusal(client.commit, writer="w" * 300, seq=1, cluster=client.cluster)
+    assert long.code == "too_large"

@@ -8,7 +8,7 @@ from concurrent.futures import CancelledError, Future
 from contextlib import suppress
 from typing import Self, TypeVar, Unpack
 
-from ._client import AsyncClient, AsyncGroup, CommitOptions, Json, Member, Members
+from ._client import AsyncClient, AsyncGroup, CommitOptions, Json, Member, Members, is_in_doubt
 from ._errors import AbreastError, ClientThread, closed_error
 from ._link import Options
 from ._results import Committed, ConnectionState, Page, Revision, State
@@ -174,7 +174,14 @@ class Client:
         return self._client.place_of(revision)
 
     def commit(self, *changes: Json, **options: Unpack[CommitOptions]) -> Committed:
-        return self._loop.wait(lambda: self._client.commit(*changes, **options))
+        try:
+            return self._loop.wait(lambda: self._client.commit(*changes, **options))
+        except AbreastError as error:
+            # A loop that has stopped refuses the call without asking what came before it.
+            if error.code == "unavailable" and is_in_doubt(self._client, options):
+                problem = f"an earlier attempt of this commit may or may not apply: {error.message}"
+                raise AbreastError("unknown_outcome", problem) from None
+            raise
 
     def query(
         self, members: Members, *, min: int | str | None = None, at: int | str | None = None

@@ -269,3 +269,12 @@ def _copy(members: Members) -> dict[str, Message]:
 def _refuse_unknown(options: Json, known: type) -> None:
     if unknown := options.keys() - known.__annotations__:
         raise TypeError(f"unexpected keyword argument {min(unknown)!r}")
+
+
+def is_in_doubt(client: AsyncClient, options: CommitOptions) -> bool:
+    """Whether a commit with these options repeats one that may apply."""
+    writer = options.get("writer")
+    return writer is not None and (
+        bool(options.get("cluster"))
+        or client._writer.doubts.may_apply((writer, options.get("seq")))
+    )

@@ -13,8 +13,8 @@ from ._writer import Turn, Writer
 # These come from the log, which looks up `writer` and `seq` first, so they settle every attempt.
 # `seq_reused` doesn't: the same commit gets it if its claims have changed since the first attempt.
 _SETTLING = {"guard_failed", "missing_vertex", "bad_value", "expired"}
-# Without a revision, a node had no room to read the commit, or the log none to remember its writer.
-_SETTLING_AT_A_REVISION = {"too_large", "graph_full"}
+# Without a revision, these came before the log looked up the key.
+_SETTLING_AT_A_REVISION = {"too_large", "graph_full", "query_failed", "too_expensive"}
 # The log gives these only for a key under which nothing more can apply.
 _KEY_USED = {"expired", "seq_reused", "outcome_forgotten"}
 
@@ -53,6 +53,8 @@ class CommitCall(Call):
         # With a cluster, the caller says that another client may have sent it there.
         self._doubt.is_assumed |= has_own_key and bool(self._cluster)
         self._user = session.link.users.current
+        if self._doubt.is_assumed and not self._doubt.assumed_user:
+            self._doubt.assumed_user = self._user
         self._turn = None if has_own_key else Turn(writer, commit["seq"], self)
         # Whether one of this call's own attempts may have applied.
         self._left_doubt = False
@@ -72,7 +74,7 @@ class CommitCall(Call):
         scope = None if turn else link.writers
         revision_time = self.session.revision_time
         now = Occasion(clock.now(), clock.unix(), link.cluster_time, revision_time, scope)
-        if doubt.has_changed_scope(now):
+        if doubt.has_changed_scope(now, link.users.current):
             self._withhold_from_other_scope(now)
         elif self._user != link.users.current:
             self._withhold(_OTHER_USER, "forbidden")
@@ -94,10 +96,11 @@ class CommitCall(Call):
         return self.sending(text)
 
     def _deadline_fields(self, now: Occasion) -> Message:
-        is_first = not self._doubt.may_apply
+        # An assumed attempt has a deadline of its own, which a correction leaves alone.
+        is_first = not self._doubt.may_own_apply
         can_correct = is_first and "first" in self.session.link.hello.get("features", ())
         # A node of 0.9.3 can't put a wrong deadline right, so there it takes a revision's time too.
-        is_time_known = can_correct or not is_first or now.revision_time > 0
+        is_time_known = can_correct or self._doubt.may_apply or now.revision_time > 0
         own = self._doubt.deadline(now) if is_time_known else math.inf
         given = self._given_deadline
         self._may_expire_unseen |= (
@@ -110,6 +113,9 @@ class CommitCall(Call):
 
     def _withhold_from_other_scope(self, now: Occasion) -> None:
         """Nobody else can use up a user's key, so only their deadlines end that user's attempts."""
+        if not self._doubt.last_deadline:
+            # An assumed attempt's deadline is no later than one that is chosen now.
+            self._doubt.last_deadline = min(self._given_deadline, self._doubt.deadline(now))
         if self._doubt.has_expired(now):
             self._withhold(_OTHER_SCOPE)
         else:
@@ -156,14 +162,15 @@ class CommitCall(Call):
             self._fail_in_doubt("outcome_forgotten", error.message, answered)
             return
         is_key_used = answered and error.code in _KEY_USED
-        if self._forgotten_because:
+        is_key_invalid = answered and bool(self._forgotten_because) and _shows_key_invalid(error)
+        if self._forgotten_because and not is_key_invalid:
             code = "outcome_forgotten" if is_key_used else "unknown_outcome"
             self._fail_in_doubt(code, self._forgotten_because, answered)
             return
         is_too_late = self._may_expire_unseen and error.code == "expired"
         if is_too_late:
             self.session.revision_time = 0
-        is_settled = answered and _settles(error) and not is_too_late
+        is_settled = is_key_invalid or (answered and _settles(error) and not is_too_late)
         if is_settled or not self._doubt.may_apply:
             self._leave(answered, is_settled)
             super().failed(error, answered)
@@ -206,3 +213,9 @@ def _settles(refusal: AbreastError) -> bool:
     return refusal.code in _SETTLING or (
         refusal.code in _SETTLING_AT_A_REVISION and refusal.revision is not None
     )
+
+
+def _shows_key_invalid(refusal: AbreastError) -> bool:
+    """Whether an empty commit was refused for a key that no commit can have."""
+    names_key = '"writer"' in refusal.message or '"seq"' in refusal.message
+    return names_key and refusal.code in {"bad_request", "too_large"}

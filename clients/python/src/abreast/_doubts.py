@@ -3,6 +3,8 @@
 import math
 from typing import NamedTuple
 
+from ._users import User
+
 # A cluster forgets a writer that has been idle for 24 hours. The rest allows for its clocks.
 _RESEND_MS = 20 * 3_600_000
 _CLOCK_ALLOWANCE_MS = 4 * 3_600_000
@@ -30,20 +32,24 @@ class Doubt:
         self.last_deadline: float = 0
         # Whether there may be an attempt of which this client knows nothing.
         self.is_assumed = is_assumed
+        # That of the first call that assumed an attempt, which is taken to be that user's.
+        self.assumed_user: User | None = None
         self._may_have_applied = False
         self._in_flight = 0
         self._first: Occasion | None = None
 
     @property
     def may_apply(self) -> bool:
-        return self.is_assumed or self._may_own_apply
+        return self.is_assumed or self.may_own_apply
 
     @property
-    def _may_own_apply(self) -> bool:
+    def may_own_apply(self) -> bool:
         return self._may_have_applied or self._in_flight > 0
 
-    def has_changed_scope(self, now: Occasion) -> bool:
+    def has_changed_scope(self, now: Occasion, user: User) -> bool:
         """Whether the cluster would look for the key among another subject's writers."""
+        if self.assumed_user and self.assumed_user.subject != user.subject:
+            return True
         return self._first_or(now).writers != now.writers
 
     def is_old(self, now: Occasion) -> bool:
@@ -79,7 +85,7 @@ class Doubt:
 
     def _first_or(self, now: Occasion) -> Occasion:
         """That of the first attempt that may apply."""
-        return self._first if self._may_own_apply and self._first else now
+        return self._first if self.may_own_apply and self._first else now
 
 
 class Doubts:
@@ -88,6 +94,10 @@ class Doubts:
     def __init__(self) -> None:
         self._by_key: dict[Key, Doubt] = {}
         self._has_forgotten = False
+
+    def may_apply(self, key: Key) -> bool:
+        doubt = self._by_key.get(key)
+        return doubt.may_apply if doubt else self._has_forgotten
 
     def join(self, key: Key) -> Doubt:
         doubt = self._by_key.setdefault(key, Doubt(self._has_forgotten))

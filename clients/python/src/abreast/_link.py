@@ -13,7 +13,7 @@ from ._lookout import Lookout
 from ._nodes import Nodes
 from ._quarantine import Loss
 from ._results import ConnectionState, Status
-from ._tokens import Tokens, TokenSource, holder_of, user_of
+from ._tokens import Tokens, TokenSource, holder_of, subject_of, user_of
 from ._users import Users
 from ._values import request
 
@@ -231,7 +231,7 @@ class Link:
         return self.dial_aside(node, on_message, self._lookout.recall) if node else None
 
     def _on_new_token(self, token: str) -> None:
-        self.users.note(user_of(token))
+        self.users.note(user_of(token), subject_of(token))
         # The spare has the old token, which may be another user's.
         self._drop_spare()
         if self._current:

@@ -117,6 +117,14 @@ def user_of(token: str) -> str | None:
     return holder_of(token) if _claims_of(token) else None
 
 
+def subject_of(token: str) -> str | None:
+    """Like `user_of`, but the same for all roles above `console`, which share writer names."""
+    claims = _claims_of(token)
+    listed = [it if isinstance(it, list) else [it] for it in claims.values()]
+    is_console = not any(role in it for role in _ROLES for it in listed)
+    return json.dumps([claims.get("iss"), claims.get("sub"), is_console]) if claims else None
+
+
 def _expiry_ms(token: str) -> float:
     """A JWT's `exp`. Nodes judge the token, and this only times its replacement."""
     seconds = _claims_of(token).get("exp")

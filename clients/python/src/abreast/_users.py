@@ -6,6 +6,8 @@ from dataclasses import dataclass
 @dataclass
 class User:
     name: str | None = None
+    # What stays the same while the user has the same writer names.
+    subject: str | None = None
 
 
 class Users:
@@ -13,9 +15,9 @@ class Users:
         # The latest, even if its token has expired. The first gets its name once that is known.
         self.current = User()
 
-    def note(self, name: str | None) -> None:
+    def note(self, name: str | None, subject: str | None = None) -> None:
         """Takes the name of a token's holder, or a greeting's scope of writers."""
         if self.current.name is None:
-            self.current.name = name
+            self.current.name, self.current.subject = name, subject or name
         elif name is not None:
-            self.current = User(name)
+            self.current = User(name, subject or name)

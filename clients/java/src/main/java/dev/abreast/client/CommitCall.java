@@ -83,6 +83,9 @@ final class CommitCall extends Call<Response.Committed> {
     } else {
       doubt = session.doubts.join(retryKey);
       doubt.isAssumed |= cluster != null;
+      if (doubt.isAssumed && doubt.assumedUser == null) {
+        doubt.assumedUser = user;
+      }
     }
     super.begin();
   }
@@ -91,7 +94,7 @@ final class CommitCall extends Call<Response.Committed> {
   void start() {
     // A writer that the client has drawn is the same in every scope.
     Doubt.Occasion now = session.link.occasion(turn == null, session.revisionMillis);
-    if (doubt.hasChangedScope(now)) {
+    if (doubt.hasChangedScope(now, session.link.users)) {
       withholdFromOtherScope(now);
     } else if (!session.link.users.isCurrent(user)) {
       withhold(OTHER_USER, 0);
@@ -113,10 +116,10 @@ final class CommitCall extends Call<Response.Committed> {
   }
 
   private String deadlineFields(Doubt.Occasion now) {
-    boolean isFirst = !doubt.mayApply();
-    boolean canCorrect = isFirst && session.link.hasFeature(Protocol.FIRST);
+    // An assumed attempt has a deadline of its own, which a correction leaves alone.
+    boolean canCorrect = !doubt.mayOwnApply() && session.link.hasFeature(Protocol.FIRST);
     // A node of 0.9.3 can't put a wrong deadline right, so there it takes a revision's time too.
-    boolean isTimeKnown = canCorrect || !isFirst || now.revisionMillis() > 0;
+    boolean isTimeKnown = canCorrect || doubt.mayApply() || now.revisionMillis() > 0;
     long ownMillis = isTimeKnown ? doubt.deadlineMillis(now) : Commit.NO_DEADLINE;
     mayExpireUnseen |= ownMillis < givenDeadlineMillis || doubt.isAssumed || doubt.isOverdue(now);
     doubt.lastDeadlineMillis =
@@ -146,6 +149,10 @@ final class CommitCall extends Call<Response.Committed> {
 
   /** Nobody else can use up a user's key, so only their deadlines end that user's attempts. */
   private void withholdFromOtherScope(Doubt.Occasion now) {
+    if (doubt.lastDeadlineMillis == 0) {
+      // An assumed attempt's deadline is no later than one that is chosen now.
+      doubt.lastDeadlineMillis = Math.min(givenDeadlineMillis, doubt.deadlineMillis(now));
+    }
     if (doubt.hasExpired(now)) {
       withhold(OTHER_SCOPE, 0);
     } else {
@@ -219,7 +226,16 @@ final class CommitCall extends Call<Response.Committed> {
     if (isTooLate) {
       session.revisionMillis = 0;
     }
-    isSettled = forgottenBecause == null && failure.settlesEveryAttempt() && !isTooLate;
+    isSettled =
+        forgottenBecause == null
+            ? failure.settlesEveryAttempt() && !isTooLate
+            : showsKeyInvalid(failure);
+  }
+
+  /** Whether an empty commit was refused for a key that no commit can have. */
+  private static boolean showsKeyInvalid(Failure refusal) {
+    return (refusal.code() == ErrorCode.BAD_REQUEST || refusal.code() == ErrorCode.TOO_LARGE)
+        && (refusal.message().contains("\"writer\"") || refusal.message().contains("\"seq\""));
   }
 
   @Override

@@ -38,6 +38,9 @@ final class Doubt {
   /** Whether there may be an attempt of which this client knows nothing. */
   boolean isAssumed;
 
+  /** That of the first call that assumed an attempt, which is taken to be that user's. */
+  Users.@Nullable User assumedUser;
+
   private int inFlight;
   private boolean mayHaveApplied;
 
@@ -52,13 +55,14 @@ final class Doubt {
     return isAssumed || mayOwnApply();
   }
 
-  private boolean mayOwnApply() {
+  boolean mayOwnApply() {
     return mayHaveApplied || inFlight > 0;
   }
 
   /** Whether the cluster would look for the key among another subject's writers. */
-  boolean hasChangedScope(Occasion now) {
-    return !Objects.equals(firstOr(now).writers(), now.writers());
+  boolean hasChangedScope(Occasion now, Users users) {
+    return (assumedUser != null && !users.isCurrentSubject(assumedUser))
+        || !Objects.equals(firstOr(now).writers(), now.writers());
   }
 
   /** Whether the cluster may have forgotten the writer. One time of day alone could be wrong. */

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a valid token at hand, and fetches the next when half of its remaining life is gone. */
@@ -149,6 +150,18 @@ final class Tokens {
   /** The holder of the token at hand. Text that is no JWT stands for nobody. */
   @Nullable String user() {
     return token == null || claimsOf(token).isEmpty() ? null : holderOf(token);
+  }
+
+  /** Like {@link #user}, but the same for all roles above console, which share writer names. */
+  @Nullable String subject() {
+    Map<?, ?> claims = token == null ? Map.of() : claimsOf(token);
+    boolean isConsole =
+        claims.values().stream()
+            .<Object>flatMap(it -> it instanceof List<?> list ? list.stream() : Stream.of(it))
+            .noneMatch(it -> it instanceof String role && ROLES.contains(role));
+    return claims.isEmpty()
+        ? null
+        : claims.get("iss") + "\n" + claims.get("sub") + "\n" + isConsole;
   }
 
   /** None unless it is a JWT. */

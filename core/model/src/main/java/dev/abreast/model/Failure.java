@@ -37,8 +37,8 @@ public record Failure(
     // SEQ_REUSED doesn't: the same commit gets it if its claims have changed since the first one.
     return switch (code) {
       case GUARD_FAILED, MISSING_VERTEX, BAD_VALUE, EXPIRED -> true;
-      // With no revision, a node had no room to read it, or the log none to remember its writer.
-      case TOO_LARGE, GRAPH_FULL -> revision != NONE;
+      // With no revision, these came before the log looked up the key.
+      case TOO_LARGE, GRAPH_FULL, QUERY_FAILED, TOO_EXPENSIVE -> revision != NONE;
       default -> false;
     };
   }
