@@ -14,7 +14,7 @@ A call that was handed over began two turns of the loop later, and one inside th
 
 ## Fix
 
-Calls that are handed over wait in a queue, which every `commit`, `modify` and `sync` on the loop empties first. The copy leaves `seq` alone, and the methods have the mark.
+Calls that are handed over wait in a queue, which every `commit`, `modify` and `sync` on the loop empties first. The copy leaves `seq` alone, and the methods have the mark. `query` and `explain` are handed over too, since one that a second loop awaited was answered only when something else woke that loop.
 
 ## Test
 

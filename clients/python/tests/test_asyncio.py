@@ -56,6 +56,19 @@ def test_another_thread_may_hand_a_commit_to_the_loop(url):
     with_client(url, use)
 
 
+def test_another_loop_may_await_a_query(url):
+    async def use(client):
+        async def read():
+            async with asyncio.timeout(20):
+                return await client.query({"v": "RETURN 1"})
+
+        # In debug mode, a loop refuses an answer that another thread gives it unsafely.
+        state = await asyncio.to_thread(asyncio.run, read(), debug=True)
+        assert state["v"].rows == ((1,),)
+
+    with_client(url, use)
+
+
 def test_a_commit_outside_the_loop_comes_before_a_later_one_inside(url):
     async def start():
         return AsyncClient(url)

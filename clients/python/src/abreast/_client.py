@@ -192,7 +192,7 @@ class AsyncClient:
 
         async def read() -> State:
             fields = {"members": asked, **self._freshness(min, at)}
-            answer = await Call(self._session, "query", fields).begin()
+            answer = await self._ask("query", fields)
             results = FrozenDict({name: result_of(it) for name, it in answer["members"].items()})
             return State(answer["revision"], answer["time"], results, None, asked)
 
@@ -215,7 +215,7 @@ class AsyncClient:
         asked = _copy(members)
 
         async def read() -> dict[str, str]:
-            return dict((await Call(self._session, "explain", {"members": asked}).begin())["plans"])
+            return dict((await self._ask("explain", {"members": asked}))["plans"])
 
         return read()
 
@@ -244,6 +244,9 @@ class AsyncClient:
 
     async def __aexit__(self, *_: object) -> None:
         self.close()
+
+    async def _ask(self, op: str, fields: Message) -> Message:
+        return await self._session.home.begin(lambda: Call(self._session, op, fields).begin())()
 
     def _freshness(self, least: int | str | None, at: int | str | None) -> Message:
         places = {name: parse_place(it) for name, it in present(min=least, at=at).items()}
