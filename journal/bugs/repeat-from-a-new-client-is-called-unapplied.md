@@ -23,3 +23,5 @@ The protocol cases that start with "a repeat", and "a commit that names another 
 ## Cost
 
 A program that gives `cluster` on a first attempt too gets a code of doubt where it got a plain refusal, and that refusal uses up its key. Refusals on the data are as before.
+
+A tester later found that `abreast commit` still exited with 4 for a repeated `CREATE CONSTRAINT`, since it reads before it commits. That now gives `unknown_outcome` too, as `LateAttemptsTest` shows.

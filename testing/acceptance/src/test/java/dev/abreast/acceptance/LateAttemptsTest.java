@@ -14,6 +14,16 @@ class LateAttemptsTest extends InShell {
       "{\"members\":{\"m\":{\"query\":\"MATCH (a:Account) RETURN sum(a.paid)\"}}}";
 
   @Test
+  void aRepeatedConstraintIsInDoubtThoughNoNodeAnswers() throws Exception {
+    String repeat =
+        """
+        {"writer":"w","seq":1,"cluster":"0123456789abcdef",
+         "do":[{"cypher":"CREATE CONSTRAINT u FOR (a:A) REQUIRE a.n IS UNIQUE"}]}
+        """;
+    assertThat(shell.abreast("commit", url, "--timeout", 1, repeat).exitCode()).isEqualTo(6);
+  }
+
+  @Test
   void aRecoveredClusterOnlyLooksUpWhatWasFirstSentToTheOldOne() throws Exception {
     Shell.Program voter = shell.smallVoter(port);
     String old = status().path("cluster").asString();

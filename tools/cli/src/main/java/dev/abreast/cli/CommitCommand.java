@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.abreast.client.Client;
 import dev.abreast.cypher.ConstraintStatement;
+import dev.abreast.model.AbreastException;
 import dev.abreast.model.Change;
 import dev.abreast.model.Commit;
 import dev.abreast.model.Committed;
+import dev.abreast.model.ErrorCode;
 import dev.abreast.model.Limits;
 import dev.abreast.model.Member;
 import dev.abreast.protocol.Protocol;
@@ -23,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -108,7 +111,17 @@ final class CommitCommand implements Callable<Integer> {
   /** A large graph takes a while to check, so the usual timeout only has to reach the cluster. */
   private Committed awaitScan(Client quick, Commit commit, @Nullable String cluster)
       throws IOException {
-    var _ = quick.query(Map.of("reached", new Member("RETURN true"))).join();
+    try {
+      var _ = quick.query(Map.of("reached", new Member("RETURN true"))).join();
+    } catch (CompletionException unreached) {
+      if (cluster == null) {
+        throw unreached;
+      }
+      String cause = AbreastException.find(unreached).orElseThrow(() -> unreached).message();
+      throw new AbreastException(
+          ErrorCode.UNKNOWN_OUTCOME,
+          "an earlier attempt of this commit may have applied: " + cause);
+    }
     try (Client patient =
         connection
             .builder(quick.cluster().orElse(null))
