@@ -202,6 +202,7 @@ final class Watched implements Watches {
     assertThat(List.of(watches, relays, index.sieves.size()))
         .as("what is left after close")
         .containsOnly(0);
+    assertThat(index.sharedBytes()).as("the index's bytes after close").isZero();
     parts.values().forEach(Watched::close);
   }
 

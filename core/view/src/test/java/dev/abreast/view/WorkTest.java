@@ -83,15 +83,17 @@ class WorkTest {
     Watched watched = warehouse.watch("MATCH (i:Item {id: 0}) RETURN i.note");
     warehouse.commit(put(item(0), Map.of("note", "fragile")));
     assertThat(watched.catchUp().rows()).containsExactly(List.of("fragile"));
-    if (watched.view instanceof RowView) {
+    assertThat(watched.advances).isEqualTo(2);
+    // A row view narrows its watch by a new plan, with which it starts over once.
+    int restarts = watched.view instanceof RowView ? 1 : 0;
+    if (restarts > 0) {
       watched.review();
     }
-    int advances = watched.advances;
 
     warehouse.commit(put(item(0), Map.of("price", 77L)));
     watched.catchUp();
 
-    assertThat(watched.advances).isEqualTo(advances);
+    assertThat(watched.advances).isEqualTo(2 + restarts);
   }
 
   @ParameterizedTest
@@ -313,6 +315,7 @@ class WorkTest {
             .as("%s", operator)
             .isBetween(0L, operator == OperatorCase.UNWIND ? 1L : 0L);
         assertThat(watches).as("%s", operator).isEqualTo(fresh.watchCount());
+        watched.close();
       }
     }
   }
