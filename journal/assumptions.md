@@ -225,6 +225,7 @@ Its first three failures on the mended code were its own. In a console's own tex
 | Later parts | no variable is bound twice | `LaterParts.madeUpBy` |
 | A part for each value | the value is no vertex | `ValueCuts.isPlain` and `isPlainIn` |
 | A sieve's region | it may take in too much | `Region.widenedTo`, at 64 spans. A sieve counts for one view that holds it. `WatchIndex.sharedBytes` counts the boxes, and the sieves whose payer has left |
+| One box for an entry, once filings take half of the views' room | a box may take in too much | `Filing.add`, which then has each event tested against the region |
 | A row view's copies of rows | they fit in memory | `RowFrame.keep`, which hands over past 2 MiB |
 | [A commit's user](repeats-and-users.md), in the clients | issuer, subject and role tell users apart | the protocol cases of `tokens.json`. Each open commit refers to one name |
 | [A feed's integers](bugs/mirror-turns-integers-into-doubles.md), in JavaScript | a node writes every double with a point or an exponent | `ValueJson.writeDouble`. It keeps one copy of a `set`, while the consumer holds that `set` |

@@ -392,15 +392,7 @@ final class IsolationTest {
     long limit = 16 << 20;
     try (var node =
         new TestNode(new LiveOptions(9999, limit, limit / 4, 1 << 24, TIGHT.pacing()))) {
-      node.commit("{'put':['Carrier',1]}");
-      for (int i = 0; i < 2500; i++) {
-        node.apply(
-            "{'put':['Depot',%d],'set':{'opens':%d}}".formatted(i, i),
-            "{'put':['Load',%d],'set':{'due':-1,'zone':0}}".formatted(i),
-            "{'link':[['Carrier',1],'HAS',['Depot',%d]]}".formatted(i),
-            "{'link':[['Depot',%d],'HOLDS',['Load',%d]]}".formatted(i, i));
-      }
-      node.settle();
+      loadDepots(node, 2500);
       String query =
           "MATCH (:Carrier {id: 1})-[:HAS]->(d:Depot)-[:HOLDS]->(l:Load)"
               + " WHERE l.zone IN $zones AND l.due > d.opens RETURN l.id";
@@ -413,6 +405,44 @@ final class IsolationTest {
       assertThat(watch(node, Map.of("fuel", fuelOf(1))).state(1)).isNotNull();
       assertThat(node.engine.stats().memoryBytes()).isLessThan(limit / 16);
     }
+  }
+
+  @Test
+  void viewsWithListsOnManyKeysLeaveRoomForOthers() {
+    long limit = 16 << 20;
+    try (var node =
+        new TestNode(new LiveOptions(9999, limit, limit / 4, 1 << 24, TIGHT.pacing()))) {
+      loadDepots(node, 400);
+      String query =
+          "MATCH (:Carrier {id: 1})-[:HAS]->(:Depot)-[:HOLDS]->(l:Load)"
+              + " WHERE l.zone IN $zones AND l.due > 0 RETURN l.id";
+      Screen greedy = node.connect();
+      for (long id = 1; id <= 12; id++) {
+        List<Long> zones = Stream.iterate(1000 * id, zone -> zone + 7).limit(60).toList();
+        greedy.subscribe(id, Map.of("m", new Member(query, Map.of("zones", zones))));
+        node.settle();
+      }
+      assertThat(refusals(greedy)).isEmpty();
+      assertThat(watch(node, Map.of("fuel", fuelOf(1))).state(1)).isNotNull();
+
+      node.commit("{'put':['Load',5],'set':{'due':1,'zone':12007}}");
+      assertThat(greedy.rows(12, "m")).containsExactly(List.of(5L));
+      node.commit("{'put':['Load',5],'set':{'zone':1007}}");
+      assertThat(greedy.rows(12, "m")).isEmpty();
+      assertThat(greedy.rows(1, "m")).containsExactly(List.of(5L));
+    }
+  }
+
+  private static void loadDepots(TestNode node, int count) {
+    node.commit("{'put':['Carrier',1]}");
+    for (int i = 0; i < count; i++) {
+      node.apply(
+          "{'put':['Depot',%d],'set':{'opens':%d}}".formatted(i, i),
+          "{'put':['Load',%d],'set':{'due':-1,'zone':0}}".formatted(i),
+          "{'link':[['Carrier',1],'HAS',['Depot',%d]]}".formatted(i),
+          "{'link':[['Depot',%d],'HOLDS',['Load',%d]]}".formatted(i, i));
+    }
+    node.settle();
   }
 
   @Test

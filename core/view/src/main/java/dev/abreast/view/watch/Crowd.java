@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.abreast.graph.memory.Scale;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +23,7 @@ final class Crowd {
   /** All the others. */
   private @Nullable Filing filing;
 
-  /** The memory of all filings of its index. */
-  private final AtomicLong filedBytes;
+  private final FilingRoom filingRoom;
 
   /** Some views that wait for the same thing. */
   static final class Entry {
@@ -35,6 +33,9 @@ final class Crowd {
     @Nullable Sieve sieve;
     int[] views = ViewBag.empty();
     boolean hasOneBox = true;
+
+    /** Whether it is filed under one box that holds everything, for lack of room. */
+    boolean isFiledAnywhere;
 
     /** The sieve's region, unless the boxes that it is filed under say all of that. */
     @Nullable FlatRegion region;
@@ -55,8 +56,8 @@ final class Crowd {
     }
   }
 
-  Crowd(AtomicLong filedBytes) {
-    this.filedBytes = filedBytes;
+  Crowd(FilingRoom filingRoom) {
+    this.filingRoom = filingRoom;
   }
 
   void add(long mask, int number, @Nullable Sieve sieve, int view) {
@@ -68,7 +69,7 @@ final class Crowd {
         few = Arrays.copyOf(few, few.length + 1);
         few[few.length - 1] = entry;
       } else {
-        filing = filing == null ? new Filing(filedBytes) : filing;
+        filing = filing == null ? new Filing(filingRoom) : filing;
         filing.add(entry);
       }
     }

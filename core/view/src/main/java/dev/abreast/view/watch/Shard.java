@@ -8,7 +8,6 @@ import dev.abreast.model.BrokenInvariant;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,7 @@ final class Shard extends StampedLock {
 
   private final Sieves sieves;
   private final Masks masks;
-  private final AtomicLong filedBytes;
+  private final FilingRoom filingRoom;
   private @Nullable Crowd[] crowds = {};
   private int crowdLimit;
   private final IntArrayList freeCrowds = new IntArrayList(0);
@@ -43,8 +42,8 @@ final class Shard extends StampedLock {
   private int slots = MIN_SLOTS;
   private int used;
 
-  Shard(Sieves sieves, Masks masks, AtomicLong filedBytes) {
-    this.filedBytes = filedBytes;
+  Shard(Sieves sieves, Masks masks, FilingRoom filingRoom) {
+    this.filingRoom = filingRoom;
     this.sieves = sieves;
     this.masks = masks;
   }
@@ -189,7 +188,7 @@ final class Shard extends StampedLock {
 
   /** Moves all watches of a key into a crowd, and returns its slot. */
   private int gather(int print) {
-    var crowd = new Crowd(filedBytes);
+    var crowd = new Crowd(filingRoom);
     long all = 0;
     for (int slot; (slot = find(print, home(print))) >= 0; free(slot)) {
       long mask = masks.get(maskNumber(slot));

@@ -1,7 +1,6 @@
 package dev.abreast.view.watch;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 
 /**
@@ -33,7 +32,7 @@ public final class ThinnedIndex {
       return false;
     }
     room -= growth;
-    var crowd = new Crowd(new AtomicLong());
+    var crowd = new Crowd(new FilingRoom(Long.MAX_VALUE));
     copies.put(key, new Copy(mask, size[0], crowd));
     whole.forEachWatch(
         key,

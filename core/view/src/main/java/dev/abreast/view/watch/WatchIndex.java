@@ -2,7 +2,6 @@ package dev.abreast.view.watch;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,7 @@ public final class WatchIndex {
   public final Sieves sieves;
   public final Interest interest;
   private final Shard[] shards;
-  private final AtomicLong filedBytes = new AtomicLong();
+  private final FilingRoom filingRoom;
 
   /** Is shown watches. */
   public interface Visitor {
@@ -29,30 +28,36 @@ public final class WatchIndex {
   }
 
   public WatchIndex() {
-    this(new Sieves(), new Interest(), 1 << 10);
+    this(Long.MAX_VALUE);
   }
 
-  private WatchIndex(Sieves sieves, Interest interest, int shardCount) {
+  /** Past {@code filingBytes}, watches are filed in less memory, and take longer to route to. */
+  public WatchIndex(long filingBytes) {
+    this(new Sieves(), new Interest(), 1 << 10, filingBytes);
+  }
+
+  private WatchIndex(Sieves sieves, Interest interest, int shardCount, long filingBytes) {
+    filingRoom = new FilingRoom(filingBytes);
     this.sieves = sieves;
     this.interest = interest;
     shards = new Shard[shardCount];
     var masks = new Masks();
-    Arrays.setAll(shards, _ -> new Shard(sieves, masks, filedBytes));
+    Arrays.setAll(shards, _ -> new Shard(sieves, masks, filingRoom));
   }
 
   /** A small index, with sieves and relays of its own. */
   public static WatchIndex forOneView() {
-    return new WatchIndex(new Sieves(), new Interest(), 1);
+    return new WatchIndex(new Sieves(), new Interest(), 1, Long.MAX_VALUE);
   }
 
   /** An empty index for one thread, whose watches name this one's sieves. */
   public WatchIndex scratch() {
-    return new WatchIndex(sieves, interest, 1);
+    return new WatchIndex(sieves, interest, 1, Long.MAX_VALUE);
   }
 
   /** The memory of the sieves that have no payer, and of filing watches by their sieves. */
   public long sharedBytes() {
-    return sieves.unpaidBytes() + filedBytes.get();
+    return sieves.unpaidBytes() + filingRoom.bytes();
   }
 
   /** Adds a watch. The view's id is positive, and the mask is not 0. */
