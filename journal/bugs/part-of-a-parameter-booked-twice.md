@@ -23,3 +23,7 @@ Each part has a name of its own. The check follows the subtraction of a duration
 ## Cost
 
 More stored writes need `types` before a console may call them.
+
+## What a further tester found
+A tester of the last changes to rights, a model, showed that a test of one element, by `UNWIND` or `head`, still counts for a whole list. That is open too. A sound `all(x IN $p WHERE ...)` is not taken for a test, so such a write needs `LIST<MAP>` in `types`.
+`MAP` can't be refused until `all()` counts, or a list of maps would have no sound spelling.
