@@ -30,8 +30,9 @@ The two answers need different proof. To start as a voter gives nothing up, and 
 so it takes a leader that has committed a barrier since it was asked.
 
 A voter that was removed while it was down, and is started as a replica, can't tell two old disks of a larger cluster from its fellows after a full stop. If its list is long enough for that, it waits for all on the list.
-With a list from before the growth it still takes its vote, as it did before. No rule on its folder can refuse that: a promoted standby that was removed while down has the same folder, the same list
-and the same answers as one that is awaited after a full stop. That is a known issue, and the manual says what to check before growth.
+Each voter also notes the `--voters` with which it last voted. If it was on that list and is not on the present one, the operator has taken it off, and it waits for each listed voter that the longest log doesn't name.
+A node that last voted against its list, or under 0.11.1, still takes its vote. No rule on its folder can refuse that: a promoted standby that was removed while down has the same folder, the same list
+and the same answers as one that is awaited after a full stop. That is a known issue, and the manual says what to check before a removal.
 
 If all voters are promoted standbys, none answers after a full stop. A node therefore believes its own log too, but only if it last voted against its list.
 

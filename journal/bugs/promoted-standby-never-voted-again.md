@@ -16,4 +16,4 @@ A replica acted on a voter's word only while it had no parent and wanted no copy
 `FormerVoterTest.votersWhoseListsAllLackThemGetTheirVotesBackFromTheirOwnLogs`, `aVoterThatWasToldToBeAReplicaDoesNotVoteOnItsOwnWord` and `aVoterStartedWithAListThatLacksItGetsItsVoteBack`.
 
 ## Cost
-One more small file, `raft/unlisted`.
+One more small file, `raft/listed`.

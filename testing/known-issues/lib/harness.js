@@ -85,6 +85,12 @@ function run(main) {
   };
   for (const signal of ["SIGHUP", "SIGINT", "SIGTERM"]) process.on(signal, () => end(2));
   process.on("uncaughtException", fail);
+  // Node would exit with 0 if the scene awaited something that can no longer happen.
+  process.on("beforeExit", () => {
+    console.error("The scene never ended.");
+    process.exitCode = 2;
+    end(2);
+  });
   main().then((behaved) => {
     // Node itself exits with 1 if a script can't be loaded, so the runner also looks for this line.
     if (!behaved && !ending) log("The bug showed.");

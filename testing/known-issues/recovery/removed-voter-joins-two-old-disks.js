@@ -1,5 +1,5 @@
-// A voter is replaced by hand while it is down, and the cluster grows to five. The two other founders go back to their first disks, and are
-// cut off. The removed voter starts beside them as a replica, with the list from before the growth, and takes its vote back on their word.
+// A voter's --voters lacks it, as a promoted standby's does. It is replaced by hand while it is down, and the cluster grows to five. The two
+// other founders go back to their first disks, and are cut off. It starts beside them with the same list, and takes its vote back on their word.
 // Good: the founders commit nothing. With CONTROL=1 it has the present list.
 const fs = require("node:fs");
 const {
@@ -19,6 +19,8 @@ run(async () => {
   const net = await network(6, { java: jvm("512m", 2), args: [] });
   const [a, b, removed, ...newcomers] = net.nodes;
   await mustBeReady([a, b, removed].map((n) => n.start([0, 1, 2])));
+  await removed.stop("SIGTERM");
+  await mustBeReady(a, b, removed.start([0, 1]));
   for (const n of [a, b]) {
     n.signal("SIGSTOP");
     fs.cpSync(n.data, `${n.data}-old`, { recursive: true });
@@ -39,7 +41,7 @@ run(async () => {
     fs.renameSync(`${n.data}-old`, n.data);
   }
   net.set(net.linksOf(...newcomers), { hold: true });
-  const founders = [a.start(), b.start(), removed.start(CONTROL ? [0, 1, 3, 4, 5] : [0, 1, 3])];
+  const founders = [a.start(), b.start(), removed.start(CONTROL ? [0, 1, 3, 4, 5] : [0, 1])];
   for (const n of founders) await until(() => n.status(), 90000, "a founder to start");
   const forks = async () => (await commit(a, [{ put: ["Fork", 1] }])).revision;
   const fork = await until(forks, CONTROL ? 30000 : 120000);

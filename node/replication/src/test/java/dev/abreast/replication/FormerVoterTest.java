@@ -74,20 +74,57 @@ class FormerVoterTest extends NodesTestBase {
     await(() -> commit(nodes.get(hidden), 1, 10).getFirst() instanceof Committed);
   }
 
-  @Test
-  void afterAFullStopAVoterWithAListThatLacksItGetsItsVoteBack() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"promoted standby", "earlier release", "taken off its list"})
+  void afterAFullStopAVoterWithAListThatLacksItGetsItsVoteBack(String kind) throws Exception {
     startVoters(3);
     awaitReady();
     Address hidden = voters.getLast();
-    stop(voters.get(0));
-    stop(voters.get(1));
-    stop(hidden);
+    List<Address> stale = List.of(voters.getFirst(), Ports.free(), Ports.free());
+    switch (kind) {
+      case "promoted standby" -> restartAsPromoted(hidden, stale);
+      case "earlier release" -> Files.delete(data(hidden).resolve("raft/listed"));
+      default -> stale = voters.subList(0, 2);
+    }
+    voters.forEach(this::stop);
     start(voters.get(0));
 
-    List<Address> stale = List.of(voters.getFirst(), Ports.free(), Ports.free());
     List<Address> corrected = start(hidden, stale).mustRestart().get();
 
     assertThat(corrected).containsExactlyInAnyOrderElementsOf(voters);
+  }
+
+  @Test
+  void aPromotedStandbyGetsItsVoteBackBesideAnEmptiedVoterThatItsListLacks() throws Exception {
+    startVoters(3);
+    awaitReady();
+    Address promoted = voters.getLast();
+    List<Address> stale = List.of(voters.getFirst(), Ports.free(), Ports.free());
+    restartAsPromoted(promoted, stale);
+    voters.forEach(this::stop);
+    Files.move(data(voters.get(1)), folder.resolve("lost"));
+    startAllBut(promoted);
+
+    Replication replica = start(promoted, stale);
+    await(() -> replica.mustRestart().isDone() || replica.waitingFor().contains("" + stale.get(1)));
+
+    assertThat(replica.mustRestart()).isDone();
+    assertThat(replica.mustRestart().get()).containsExactlyInAnyOrderElementsOf(voters);
+  }
+
+  /** For all that it knows, it was replaced, and the two others are on old disks. */
+  @Test
+  void aVoterThatWasTakenOffItsListWaitsForTheOneNamedInItsPlace() throws Exception {
+    startVoters(3);
+    awaitReady();
+    voters.forEach(this::stop);
+    startAllBut(voters.getLast());
+    List<Address> edited = List.of(voters.get(0), voters.get(1), Ports.free());
+
+    Replication replica = start(voters.getLast(), edited);
+    await(() -> replica.mustRestart().isDone() || replica.waitingFor().contains("an old copy"));
+
+    assertThat(replica.mustRestart()).isNotDone();
   }
 
   @Test
@@ -96,10 +133,7 @@ class FormerVoterTest extends NodesTestBase {
     startVoters(3);
     awaitReady();
     for (Address voter : voters) {
-      stop(voter);
-      ReplicationConfig promoted = config(voter, voters, stale, GraphOptions.DEFAULT);
-      nodes.put(voter, Replication.start(promoted, new Deaf()));
-      awaitReady();
+      restartAsPromoted(voter, stale);
     }
     voters.forEach(this::stop);
 
@@ -137,6 +171,20 @@ class FormerVoterTest extends NodesTestBase {
     await(() -> replica.mustRestart().isDone() || replica.waitingFor().contains("" + five.get(4)));
 
     assertThat(replica.mustRestart()).isNotDone();
+  }
+
+  @Test
+  void aVoterOfAnotherClusterIsToldToUseAnEmptyFolder() throws Exception {
+    startVoters(1);
+    Address stranger = Ports.free();
+    start(stranger, List.of(stranger));
+    awaitReady();
+    stop(stranger);
+
+    Replication replica = start(stranger, voters);
+    await(() -> replica.waitingFor().contains("belongs to cluster"));
+
+    assertThat(replica.waitingFor()).contains("an empty folder");
   }
 
   @Test
@@ -224,5 +272,22 @@ class FormerVoterTest extends NodesTestBase {
     await(start(elsewhere)::ready);
 
     assertThat(nodes.get(elsewhere).voters()).containsExactlyInAnyOrderElementsOf(voters);
+  }
+
+  private void restartAsPromoted(Address voter, List<Address> ownList) throws Exception {
+    stop(voter);
+    ReplicationConfig promoted = config(voter, voters, ownList, GraphOptions.DEFAULT);
+    nodes.put(voter, Replication.start(promoted, new Deaf()));
+    awaitReady();
+  }
+
+  /** Returns once each of the others is waiting for that voter. */
+  private void startAllBut(Address absent) throws Exception {
+    for (Address voter : voters) {
+      if (!voter.equals(absent)) {
+        Replication node = start(voter);
+        await(() -> String.valueOf(node.waitingFor()).contains(absent.toString()));
+      }
+    }
   }
 }

@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
     description = {
       "Adds or removes a voter while the cluster runs, or writes voters off while it waits for them.",
       "Start a new voter first, on an empty folder, with itself and the present voters as its --voters.",
-      "Remove a voter that a standby has replaced too, once it is stopped for good or its own --voters lacks it.",
+      "Remove a voter that a standby has replaced too, once it is stopped for good or has been ready as a replica.",
       "A cluster keeps at least two voters, and at most twice the fewest that it has had. For an only voter, see 'abreast grow'.",
       "Write off only voters that are stopped, and give the --url of one that is up. Each counts as a lost disk, so make sure that no other voter is on an old copy of its folder."
     },

@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
  * to the thread's uncaught-exception handler; a listener's other exceptions close its link.
  */
 public final class PeerNetwork implements Executor, AutoCloseable {
+  /** Is part of the reason for which a link to a node of another cluster is closed. */
+  public static final String OTHER_CLUSTER = "it belongs to cluster";
+
   private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
   private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final Names NAMES =

@@ -300,8 +300,8 @@ final class SocketLink extends ChannelInboundHandlerAdapter implements Link {
     if (own != null && remoteClusterId != null && !own.equals(remoteClusterId)) {
       foreign = true;
       throw new GeneralSecurityException(
-          "it belongs to cluster %s, and this node's data to cluster %s"
-              .formatted(remoteClusterId, own));
+          "%s %s, and this node's data to cluster %s"
+              .formatted(PeerNetwork.OTHER_CLUSTER, remoteClusterId, own));
     }
   }
 

@@ -122,8 +122,8 @@ final class ChangeChecks {
 
   /** What the operator must do about voters that standbys have replaced. */
   static String adviceOn(List<Address> replaced) {
-    return ("a standby has replaced %s, which may still start as a voter. Stop it for good or take"
-            + " it out of its own --voters, and then run `abreast voters remove %s`")
+    return ("a standby has replaced %s, which may still start as a voter. Stop it for good or let"
+            + " it become ready as a replica, and then run `abreast voters remove %s`")
         .formatted(Peers.list(replaced), replaced.getFirst());
   }
 

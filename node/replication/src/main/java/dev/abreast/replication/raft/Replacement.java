@@ -121,7 +121,7 @@ final class Replacement {
     if (problem == null) {
       LOG.warn(
           "{} has replaced {}. Start nodes from now on with --voters {}. Once {} is stopped for good"
-              + " or has that list, run `abreast voters remove {}`.",
+              + " or is ready as a replica, run `abreast voters remove {}`.",
           standby,
           absent,
           voters,

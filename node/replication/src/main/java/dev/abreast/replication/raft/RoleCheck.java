@@ -4,8 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
 import dev.abreast.replication.peer.Address;
+import dev.abreast.replication.peer.PeerNetwork;
 import dev.abreast.replication.storage.FormerVoterMark;
-import dev.abreast.replication.storage.UnlistedVoterMark;
+import dev.abreast.replication.storage.LastVoterList;
 import dev.abreast.replication.storage.VoterAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,6 +41,7 @@ public final class RoleCheck implements AutoCloseable {
   private final Runnable onReplica;
   private final Transport transport;
   private final @Nullable Address owner;
+  private final @Nullable Set<Address> lastList;
   private final Set<Address> others;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread thread = DaemonThreads.named("role-check").newThread(this::run);
@@ -56,6 +58,7 @@ public final class RoleCheck implements AutoCloseable {
     this.onVoter = onVoter;
     this.onReplica = onReplica;
     owner = new VoterAddress(config.folder()).read();
+    lastList = new LastVoterList(config.folder()).read();
     others = new LinkedHashSet<>(config.others());
     transport = new Transport(config, new ClusterClock(config.clockMillis()));
     transport.startTimingCalls();
@@ -107,23 +110,44 @@ public final class RoleCheck implements AutoCloseable {
             .filter(said -> said.getValue().leads())
             .max(Comparator.comparingLong(said -> said.getValue().term()))
             .orElse(null);
-    if (highest != null
-        && highest.voters().contains(config.self())
-        && (leader != null || !mayBeOldCopy(highest, heard))) {
-      onVoter.accept(highest.voters());
-      return true;
+    String silences = describeSilences(answers);
+    String advice =
+        silences.contains(PeerNetwork.OTHER_CLUSTER)
+            ? ". If the cluster was restored or recovered, start this node on an empty folder"
+            : "";
+    if (highest != null && highest.voters().contains(config.self())) {
+      if (leader != null || !mayBeOldCopy(highest, heard)) {
+        onVoter.accept(highest.voters());
+        return true;
+      }
+      advice =
+          ". The longest log so far, which may be an old copy, names the voters %s. If this node is still one of them, correct --voters"
+              .formatted(Peers.list(highest.voters()));
     }
     if (leader != null) {
       return tryToLeave(leader.getKey(), leader.getValue().voters(), heard);
     }
-    reason = NO_LEADER + describeSilences(answers);
+    reason = NO_LEADER + silences + advice;
     return tryOwnLog(highest == null ? LogPosition.NONE : highest.position());
   }
 
   /** As a voter, this node would complete the rounds of old disks just by answering them. */
   private boolean mayBeOldCopy(VoterStatus highest, Map<Address, VoterStatus> heard) {
-    return RestartRules.mayBeOutgrown(highest, config.voters(), heard)
-        && !heard.keySet().containsAll(config.voters());
+    List<Address> listed = config.voters();
+    List<Address> silent = listed.stream().filter(voter -> !heard.containsKey(voter)).toList();
+    if (silent.isEmpty()) {
+      return false;
+    }
+    // The operator has taken this node off its list, and named a voter that the log knows nothing
+    // of.
+    if (lastList != null
+        && lastList.contains(config.self())
+        && !highest.voters().containsAll(silent)) {
+      return true;
+    }
+    // An emptied voter that the list lacks may have been removed, unless the list is the older one.
+    boolean isUnchanged = Set.copyOf(listed).equals(lastList);
+    return RestartRules.mayBeOutgrown(highest, listed, isUnchanged ? Map.of() : heard);
   }
 
   /** Says whether any of these has yet to be asked. */
@@ -191,7 +215,8 @@ public final class RoleCheck implements AutoCloseable {
     List<Address> voters = newest.members().voters();
     boolean votes =
         config.self().equals(owner)
-            && new UnlistedVoterMark(config.folder()).isSet()
+            && lastList != null
+            && !lastList.contains(config.self())
             && highestHeard.isBelow(newest.position())
             && voters.size() > 1
             && voters.contains(config.self());
