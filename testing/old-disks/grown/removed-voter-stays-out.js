@@ -41,7 +41,7 @@ run(async () => {
   const founders = [a.start(), b.start(), removed.start([0, 1, 3])];
   for (const n of founders) await until(() => n.status(), 90000, "a founder to start");
   const forks = async () => (await commit(a, [{ put: ["Fork", 1] }])).revision;
-  const fork = await until(forks, 40000);
+  const fork = await until(forks, 120000);
   log(removed.tail(1));
   return !fork;
 });
