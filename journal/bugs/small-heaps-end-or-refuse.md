@@ -19,3 +19,5 @@ Long texts could take turns at parsing, but the applying thread must not queue b
 
 ## Test
 The scripts `long-queries-end-a-small-node.js`, `resent-long-results-end-a-small-node.js` and `small-node-refuses-a-large-push.js` of the known issues.
+
+`SmallHeapTest` at first allowed only a snapshot or `overloaded` for a push of 48 MB, and failed once. Twice that size is over the 85 MiB of its node, so a console whose JSON finds room rightly gets `too_large`. The test now allows that refusal, with its message.

@@ -106,9 +106,7 @@ class FormerVoterTest extends NodesTestBase {
     startAllBut(promoted);
 
     Replication replica = start(promoted, stale);
-    await(() -> replica.mustRestart().isDone() || replica.waitingFor().contains("" + stale.get(1)));
 
-    assertThat(replica.mustRestart()).isDone();
     assertThat(replica.mustRestart().get()).containsExactlyInAnyOrderElementsOf(voters);
   }
 

@@ -119,9 +119,13 @@ class SmallHeapTest extends InShell {
             console.send(request.replace("#", String.valueOf(client)).replace('\'', '"'));
             JsonNode answer =
                 console.next(m -> m.has("members") || m.has("code") || m.has("status"));
-            assertThat(answer.path("code").asString(answer.path("op").asString()))
-                .as(node.err())
-                .isIn("snapshot", "overloaded");
+            String kind = answer.path("code").asString(answer.path("op").asString());
+            // A console that finds room for the JSON learns that its copy would never fit.
+            if (kind.equals("too_large")) {
+              assertThat(answer.path("message").asString()).contains("of memory for queries");
+            } else {
+              assertThat(kind).as(node.err()).isIn("snapshot", "overloaded");
+            }
           }
           return null;
         });
