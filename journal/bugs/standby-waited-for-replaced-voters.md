@@ -21,4 +21,4 @@ A promoted standby whose list has since been changed, and still lacks it, or tha
 ## Cost
 A promoted standby that was removed while it was down, and starts with its old options, is no longer held back by an emptied voter that its list lacks. 0.11.1 did not hold it back either.
 
-The test at first took any status that named an absent voter for the bug, and failed once on a busy machine. A round of questions that ends with no decision gives that status too, so it now waits for the vote itself.
+The test at first took any status that named an absent voter for the bug, and failed once on a busy machine. A round of questions that ends with no decision gives that status too, so it now fails only on the status that speaks of an old copy.

@@ -106,7 +106,9 @@ class FormerVoterTest extends NodesTestBase {
     startAllBut(promoted);
 
     Replication replica = start(promoted, stale);
+    await(() -> replica.mustRestart().isDone() || replica.waitingFor().contains("an old copy"));
 
+    assertThat(replica.mustRestart()).isDone();
     assertThat(replica.mustRestart().get()).containsExactlyInAnyOrderElementsOf(voters);
   }
 

@@ -111,6 +111,7 @@ final class BulkUpdateTest extends InShell {
     assertRefused("--abandon " + job, counting);
     shell.abreast("jobs", url, "--abandon", job).result();
     assertRefused("at the id 120", counting);
+    assertThat(row("MATCH (t) RETURN sum(t.n), max(t.n)")).containsExactly(119L, 1L);
 
     run("MATCH (n) DETACH DELETE n");
     run(trucks + " SET t.n = CASE WHEN i < 120 THEN 1 END");
